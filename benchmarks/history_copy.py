@@ -12,23 +12,23 @@ from random import Random
 import typer
 from msgspec.structs import replace
 
+from polefuse.admin.cluster_client import ClusterClient
 from polefuse.codec.bundle import load_bundle
 from polefuse.config.site import Node, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAMES_PER_SECOND
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.replica_directory import ReplicaLocation
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
+from polefuse.node_api.status import NodeStatus
+from polefuse.sector.settings import build_sector_settings
+from polefuse.storage.executor import Storage
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.replica_directory import ReplicaLocation
+from polefuse.storage.requests import (
     EpochsRecord,
     ManifestRecord,
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import Epoch, HistoryEntry
-from polefuse.server.admin.cluster_client import ClusterClient
-from polefuse.server.sector.settings import build_sector_settings
-from polefuse.server.status import NodeStatus
+from polefuse.storage.values import Epoch, HistoryEntry
 
 INTERSECTIONS_PER_SECTOR = 25
 FRAME_BYTES = 335 * INTERSECTIONS_PER_SECTOR

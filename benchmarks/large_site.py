@@ -18,12 +18,12 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from polefuse.admin.cluster_client import ClusterClient, Failure
 from polefuse.config import site_edits
 from polefuse.config.configuration import Configuration
 from polefuse.config.revisions import seal_revision
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal, Vote
-from polefuse.server.admin.cluster_client import ClusterClient, Failure
 
 INTERSECTION_COUNT, NODE_COUNT, PORT = 13_500, 18, 15_200
 COMMAND = [sys.executable, "-m", "polefuse"]

@@ -11,7 +11,7 @@ from concurrent.futures import ProcessPoolExecutor
 from unittest.mock import patch
 
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
-from tests.sector.shared_workers import SharedWorkers
+from tests.support.sector.shared_workers import SharedWorkers
 
 OBSERVED_FRAME_COUNT = 30
 
@@ -21,7 +21,7 @@ def play_failover(cost_factor, dead_node, delay_frames, slowdown):
 
     From the kill on, one survivor's work takes slowdown times as long.
     """
-    with patch("tests.sector.cluster.PEER_DELAY_NS", 5 * MILLISECOND_NS):
+    with patch("tests.support.sector_cluster.PEER_DELAY_NS", 5 * MILLISECOND_NS):
         workers = SharedWorkers()
         workers.set_cost_factor(cost_factor)
         workers.run_frames(30 + delay_frames)

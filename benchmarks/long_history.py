@@ -8,10 +8,11 @@ from pathlib import Path
 import typer
 
 from polefuse.constants import FRAMES_PER_SECOND
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.limits import SEGMENT_FRAMES
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
+from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.storage.executor import Storage
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.limits import SEGMENT_FRAMES
+from polefuse.storage.requests import (
     DeleteHistory,
     LoadVotes,
     ReadHistory,
@@ -19,8 +20,7 @@ from polefuse.replication.storage_requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import HistoryEntry
-from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.storage.values import HistoryEntry
 
 FRAMES = range(0, 30 * 86_400 * FRAMES_PER_SECOND, SEGMENT_FRAMES)  # one for each segment
 

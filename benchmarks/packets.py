@@ -14,9 +14,9 @@ from polefuse.constants import FRAMES_PER_SECOND, IP_UDP_HEADER_BYTES
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.planner.modes import PlanMode
 from polefuse.replication.messages import decode_message
-from polefuse.server.sector import proposer
-from polefuse.server.sector.datagram_batch import iterate_entries
-from polefuse.server.sector.replica import _RELAY_PREFIX, SectorReplica
+from polefuse.sector import proposer
+from polefuse.sector.datagram_batch import iterate_entries
+from polefuse.sector.replica import _RELAY_PREFIX, SectorReplica
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay

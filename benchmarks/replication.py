@@ -13,22 +13,22 @@ import numpy as np
 import typer
 
 from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND, MILLISECOND_NS
-from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.interface import Instant, Permit
 from polefuse.replication.replica import Replica
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
+from polefuse.simulation.schedules.checkers import index_first_deliveries
+from polefuse.simulation.schedules.cluster import Cluster
+from polefuse.simulation.schedules.schedule import WARM_UP_NS, generate_schedule
+from polefuse.simulation.schedules.trace import FIRST_FRAME, get_capture_ns
+from polefuse.storage.executor import Storage
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.requests import (
     EpochsRecord,
     ManifestRecord,
     ReadHistory,
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import Configuration, Epoch, HistoryEntry, Owner
-from polefuse.simulation.schedules.checkers import index_first_deliveries
-from polefuse.simulation.schedules.cluster import Cluster
-from polefuse.simulation.schedules.schedule import WARM_UP_NS, generate_schedule
-from polefuse.simulation.schedules.trace import FIRST_FRAME, get_capture_ns
+from polefuse.storage.values import Configuration, Epoch, HistoryEntry, Owner
 
 RESULTS_PER_FRAME = 25
 RESULT_BYTES = 470

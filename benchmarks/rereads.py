@@ -27,26 +27,26 @@ import numpy as np
 import uvloop
 from msgspec.structs import replace
 
+from polefuse.admin.cluster_client import ClusterClient
+from polefuse.admin.histories import bootstrap_site
 from polefuse.codec.bundle import load_bundle
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.history_files import HistoryFiles
-from polefuse.replication.limits import SEGMENT_FRAMES
-from polefuse.replication.replica_directory import ReplicaDirectory, ReplicaLocation
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
+from polefuse.results.rendering import render_result
+from polefuse.sector.settings import build_sector_settings
+from polefuse.server.runtime.supervisor import raise_descriptor_limit
+from polefuse.storage.executor import Storage
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.history_files import HistoryFiles
+from polefuse.storage.limits import SEGMENT_FRAMES
+from polefuse.storage.replica_directory import ReplicaDirectory, ReplicaLocation
+from polefuse.storage.requests import (
     EpochsRecord,
     LoadVotes,
     ManifestRecord,
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import Epoch, HistoryEntry
-from polefuse.results.rendering import render_result
-from polefuse.server.admin.cluster_client import ClusterClient
-from polefuse.server.admin.histories import bootstrap_site
-from polefuse.server.sector.settings import build_sector_settings
-from polefuse.server.supervisor import raise_descriptor_limit
+from polefuse.storage.values import Epoch, HistoryEntry
 
 STORED_FRAME_COUNT = 50_000  # of 200 intersections
 SAMPLE_FRAME_COUNT = 10

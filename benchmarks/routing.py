@@ -16,7 +16,7 @@ from polefuse.evaluation.columns import compute_earliest_ns
 from polefuse.evaluation.reading import SectorRecords, open_buffer
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.evaluation.scoring import score_predictions
-from polefuse.server.sector.replica import SectorReplica
+from polefuse.sector.replica import SectorReplica
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay

@@ -21,12 +21,12 @@ from polefuse.pole import upload_builder
 from polefuse.pole.agent import PoleAgent
 from polefuse.pole.selection import TokenSelector
 from polefuse.replication.replica import Replica
-from polefuse.server.sector import bundles, collection, pipeline
-from polefuse.server.sector.downlink import Downlink
-from polefuse.server.sector.ingest import Ingest
-from polefuse.server.sector.outcomes import DecidedOutcomes
-from polefuse.server.sector.proposer import FrameProposer
-from polefuse.server.sector.replica import SectorReplica
+from polefuse.sector import bundles, collection, pipeline
+from polefuse.sector.downlink import Downlink
+from polefuse.sector.ingest import Ingest
+from polefuse.sector.outcomes import DecidedOutcomes
+from polefuse.sector.proposer import FrameProposer
+from polefuse.sector.replica import SectorReplica
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.scenario_file import load_scenario

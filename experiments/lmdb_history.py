@@ -19,11 +19,11 @@ from benchmarks.replication import (
     measure_reads,
     measure_writes,
 )
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.replica_directory import ReplicaDirectory
-from polefuse.replication.storage_requests import AcceptRecord
-from polefuse.replication.values import Ballot, Span, Value
-from polefuse.replication.vote_log import VoteLog
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.replica_directory import ReplicaDirectory
+from polefuse.storage.requests import AcceptRecord
+from polefuse.storage.values import Ballot, Span, Value
+from polefuse.storage.vote_log import VoteLog
 
 VOTE = bytes(RESULTS_PER_FRAME * RESULT_BYTES + PLAN_BYTES)
 VOTE_COUNT = 2000

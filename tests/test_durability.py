@@ -1,6 +1,6 @@
 import os
 
-from polefuse.server.data_directory import DataDirectory
+from polefuse.server.disk.data_directory import DataDirectory
 
 
 def test_new_data_directory_is_synced_into_its_parents(tmp_path, monkeypatch):

@@ -23,27 +23,29 @@ from polefuse.constants import (
     PEER_PROTOCOL_VERSION,
     POLE_PROTOCOL_VERSION,
 )
-from polefuse.replication import framing, messages, storage_requests
-from polefuse.replication.replica_directory import ReplicaLocation
-from polefuse.replication.storage import Storage
-from polefuse.replication.values import HistoryEntry
+from polefuse.node_api.versions import VERSION_HEADERS, describe_incompatibility
+from polefuse.replication import messages
 from polefuse.results import rows
 from polefuse.results.packing import pack_outcome
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import split_outcome
-from polefuse.server.configuration_gossip import GossipMessage
-from polefuse.server.sector import frame_plan
-from polefuse.server.sector.relay import RelayMessage
-from polefuse.server.sector.settings import SectorSettings
-from polefuse.server.versions import VERSION_HEADERS, describe_incompatibility
+from polefuse.sector import frame_plan
+from polefuse.sector.relay import RelayMessage
+from polefuse.sector.settings import SectorSettings
+from polefuse.server.configuration.gossip import GossipMessage
 from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.storage import framing
+from polefuse.storage import requests as storage_requests
+from polefuse.storage.executor import Storage
+from polefuse.storage.replica_directory import ReplicaLocation
+from polefuse.storage.values import HistoryEntry
 from polefuse.wire import downlink
 from polefuse.wire.grant import pack_grants
 from polefuse.wire.hello import seal_hello
 from polefuse.wire.plan import allocate_plan
-from tests.results.outcomes import build_outcome
-from tests.wire.test_bodies import NO_NAMED_TOKENS, pack_bodies
-from tests.wire.test_datagrams import HELLO, KEY, UPLOAD_DATAGRAM
+from tests.support.outcomes import build_outcome
+from tests.support.wire.bodies import NO_NAMED_TOKENS, pack_bodies
+from tests.support.wire.datagrams import HELLO, KEY, UPLOAD_DATAGRAM
 
 RECORD_PATH = Path(__file__).with_name("formats.json")
 

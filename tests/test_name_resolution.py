@@ -11,8 +11,8 @@ from polefuse import name_resolution
 from polefuse.client import Client
 from polefuse.config.site_directory import write_site_directory
 from polefuse.name_resolution import resolve_host
-from tests.client.test_client import render_line, run_against_replicas
-from tests.server import test_peer_links
+from tests.support.client.client import render_line, run_against_replicas
+from tests.support.server.peer_links import SERVER, SITE, open_links, wait_until
 
 
 class NameServer:
@@ -45,12 +45,12 @@ def name_server(monkeypatch):
 
 
 def test_peer_connects_when_a_lookup_outlasts_the_connect_timeout(name_server, tmp_path):
-    directory = write_site_directory(tmp_path / "site", test_peer_links.SITE)
+    directory = write_site_directory(tmp_path / "site", SITE)
     name_server.delay_s = 1.2
 
     async def connect_peer():
-        async with test_peer_links.open_links(directory, host="localhost") as (client, _, _):
-            await test_peer_links.wait_until(lambda: client.is_connected(test_peer_links.SERVER))
+        async with open_links(directory, host="localhost") as (client, _, _):
+            await wait_until(lambda: client.is_connected(SERVER))
 
     asyncio.run(connect_peer())
     assert name_server.lookup_count

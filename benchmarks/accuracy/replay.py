@@ -35,7 +35,7 @@ from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.images import take_view
 from polefuse.pole.selection import Selection, TokenSelector
 from polefuse.pole.views import ViewMonitor
-from polefuse.server.sector.grant_ledger import list_cohort_rows
+from polefuse.sector.grant_ledger import list_cohort_rows
 from polefuse.simulation.radio.channel import DOWNLINK, ChannelState
 from polefuse.simulation.radio.link import SectorRadio
 from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario

@@ -13,15 +13,15 @@ from msgspec.structs import replace
 
 from polefuse.adapters.mqtt import BridgeSettings, publish_results
 from polefuse.adapters.outbox import Outbox
-from tests.adapters.fixtures import build_client, build_object, build_result, run_program
-from tests.adapters.test_protocol_limits import (
+from tests.support.adapters.fixtures import build_client, build_object, build_result, run_program
+from tests.support.adapters.protocol_limits import (
     HOST,
     copy_stream,
     generate_results,
     is_listening,
     read_bridge_state,
 )
-from tests.server.cluster import find_free_port, wait_until
+from tests.support.process_cluster import find_free_port, wait_until
 
 
 @pytest.fixture

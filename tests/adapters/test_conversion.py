@@ -8,7 +8,7 @@ from polefuse.adapters.detectors import DetectorBank, load_controller_settings, 
 from polefuse.adapters.sdsm import SdsmEncoder
 from polefuse.config.topology import Centre
 from polefuse.errors import InputError
-from tests.adapters.fixtures import build_object, build_result
+from tests.support.adapters.fixtures import build_object, build_result
 
 CONTROLLER_PATH = Path(__file__).parents[2] / "examples/controller.toml"
 ALL_CALLS = {("vehicle", 1): 1, ("vehicle", 2): 2, ("pedestrian", 1): 8}

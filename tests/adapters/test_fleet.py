@@ -13,8 +13,8 @@ from polefuse.adapters.detectors import ControllerSettings, Zone
 from polefuse.adapters.fleet import _build_application, drive_controllers
 from polefuse.adapters.snmp import encode_set_request, parse_response
 from polefuse.client import RequestError
-from tests.adapters.fixtures import build_client, build_result
-from tests.server.cluster import find_free_port
+from tests.support.adapters.fixtures import build_client, build_result
+from tests.support.process_cluster import find_free_port
 
 TOKEN = "listener-token"
 HEADERS = {"Authorization": f"Bearer {TOKEN}"}

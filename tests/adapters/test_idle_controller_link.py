@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.controllers import HOST
 from polefuse.adapters.controller_link import ControllerLink
-from tests.adapters.test_actuator import build_settings, start_controller
+from tests.support.adapters.actuator import build_settings, start_controller
 
 
 @pytest.mark.parametrize("addresses", [[HOST, "127.0.0.2"], ["127.0.0.3", "127.0.0.2", HOST]])

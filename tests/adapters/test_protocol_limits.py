@@ -12,45 +12,28 @@ import aiomqtt
 from polefuse.adapters.detectors import ControllerSettings, Zone
 from polefuse.adapters.mqtt import BridgeSettings, publish_results
 from polefuse.adapters.ntcip import DetectorActuator
-from tests.adapters.fixtures import (
+from tests.support.adapters.fixtures import (
     build_client,
-    build_object,
     build_result,
     run_program,
     run_snmp_agent,
 )
-from tests.server.cluster import find_free_port, wait_until
+from tests.support.adapters.protocol_limits import (
+    HOST,
+    copy_stream,
+    generate_results,
+    is_listening,
+    read_bridge_state,
+)
+from tests.support.process_cluster import find_free_port, wait_until
 
-HOST = "127.0.0.1"
 # The broker closes a silent connection after 3 s, and checks for that every few seconds.
 WILL_TIMEOUT_S = 10
-
-
-def is_listening(port):
-    with socket.socket() as connection:
-        return connection.connect_ex((HOST, port)) == 0
 
 
 async def generate_no_events():
     return
     yield
-
-
-async def generate_results(_):
-    while True:
-        yield build_result([build_object("car", 0, 0)])
-        await asyncio.sleep(0.1)
-
-
-async def copy_stream(reader, writer):
-    while data := await reader.read(4096):
-        writer.write(data)
-
-
-async def read_bridge_state(port):
-    async with aiomqtt.Client(HOST, port) as broker, asyncio.timeout(30):
-        await broker.subscribe("test/bridge")
-        return (await anext(broker.messages)).payload
 
 
 async def read_state_after_half_open_connection(broker_port):

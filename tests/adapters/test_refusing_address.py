@@ -5,7 +5,7 @@ import pytest
 from benchmarks.controllers import HOST
 from polefuse.adapters.controller_link import ControllerLink
 from polefuse.adapters.detectors import ControllerSettings
-from tests.adapters.test_actuator import ZONES
+from tests.support.adapters.actuator import ZONES
 
 OTHER_HOST, PORT = "127.0.0.2", 161
 

@@ -10,8 +10,13 @@ import aiomqtt
 import jsonschema
 import pytest
 
-from tests.adapters.fixtures import VEHICLE_GROUP_OID, run_polefuse, run_program, run_snmp_agent
-from tests.server.cluster import START_TIMEOUT_S, find_free_port, wait_until
+from tests.support.adapters.fixtures import (
+    VEHICLE_GROUP_OID,
+    run_polefuse,
+    run_program,
+    run_snmp_agent,
+)
+from tests.support.process_cluster import START_TIMEOUT_S, find_free_port, wait_until
 
 pytestmark = pytest.mark.processes
 

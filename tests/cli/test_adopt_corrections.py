@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from polefuse.admin.cluster_client import ClusterError
 from polefuse.cli import site_poles
-from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.sector.status import PoseCorrection
-from tests.config.sites import build_test_site
+from polefuse.sector.status import PoseCorrection
+from tests.support.sites import build_test_site
 
 SITE = build_test_site(1, 1)
 

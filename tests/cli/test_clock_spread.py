@@ -3,8 +3,8 @@ from pathlib import Path
 
 import pytest
 
-from polefuse.server.admin.site_status import NodeSummary, SiteSummary, check_clock_spread
-from polefuse.server.status import MAX_CLOCK_OFFSET_MS
+from polefuse.admin.site_status import NodeSummary, SiteSummary, check_clock_spread
+from polefuse.node_api.status import MAX_CLOCK_OFFSET_MS
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ import pytest
 from polefuse import __version__
 from polefuse.cli.init import STORED_BYTES_PER_RESULT
 from polefuse.config.site_directory import SiteDirectory
-from tests.server.cluster import Cluster, wait_until
+from tests.support.process_cluster import Cluster, wait_until
 
 ROOT = Path(__file__).parents[2]
 POLES_PATH = ROOT / "examples/poles.csv"

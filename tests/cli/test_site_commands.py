@@ -7,10 +7,10 @@ import statistics
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.cluster_client import ClusterError
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.cluster_client import ClusterError
-from tests.server.cluster import Cluster, find_free_port
+from tests.support.process_cluster import Cluster, find_free_port
 
 pytestmark = pytest.mark.processes
 

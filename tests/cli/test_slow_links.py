@@ -1,6 +1,6 @@
+from polefuse.admin.site_status import describe_slow_links
 from polefuse.constants import MILLISECOND_NS
 from polefuse.replication.interface import PeerStatus
-from polefuse.server.admin.site_status import describe_slow_links
 
 
 def test_status_names_each_pair_of_distant_nodes_once():

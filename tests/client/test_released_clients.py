@@ -5,7 +5,7 @@ import msgspec
 from polefuse.config.pole_edits import replace_poles
 from polefuse.config.topology import build_topology
 from polefuse.server.api.openapi import _OPERATIONS
-from tests.server.test_configuration_rounds import SITE
+from tests.support.server.configuration_rounds import SITE
 
 # The structs in which those clients reject an unknown field. Never add a field here.
 RELEASED_FIELDS = {

@@ -8,20 +8,12 @@ from contextlib import aclosing
 import pytest
 from aiohttp import web
 
-from polefuse.client import RequestError, Result, Unavailable
+from polefuse.client import Result, Unavailable
 from polefuse.config.topology import SectorRoute
 from polefuse.results.row_stream import split_outcome
-from tests.client.test_replay import FIRST_FRAME, RESULTS, open_site
-from tests.client.test_shared_streams import build_outcome
-
-
-async def replay_until_removal(client, first_frame):
-    frames = []
-    with pytest.raises(RequestError, match="was removed"):
-        async with asyncio.timeout(20):
-            async for result in client.replay_results(1, first_frame):
-                frames.append(result.frame)
-    return frames
+from tests.support.client.removed_intersections import replay_until_removal
+from tests.support.client.replay import FIRST_FRAME, RESULTS, open_site
+from tests.support.client.shared_streams import build_outcome
 
 
 def script_service_period(replicas):

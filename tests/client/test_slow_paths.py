@@ -11,7 +11,7 @@ import pytest
 from polefuse.client.event_stream import StreamFormat
 from polefuse.client.shared_streams import SharedStreams
 from polefuse.client.subscription import Subscription
-from tests.client.test_congested_links import LimitedConnection, VirtualTimeLoop, iterate_frames
+from tests.support.client.congested_links import LimitedConnection, VirtualTimeLoop, iterate_frames
 
 LATENCY_S = 0.05
 STREAM_FORMAT = StreamFormat(

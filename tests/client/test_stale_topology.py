@@ -14,7 +14,7 @@ from polefuse.cli.client_options import resolve_intersection
 from polefuse.client import Client, RequestError
 from polefuse.client.event_stream import StreamFormat
 from polefuse.config.topology import SectorRoute, build_topology
-from tests.config.sites import build_nodes, build_test_site
+from tests.support.sites import build_nodes, build_test_site
 
 TOPOLOGY = build_topology(build_test_site(1, 1, build_nodes(3, 2)))
 URLS = [url for node in TOPOLOGY.nodes for url in node.urls]

@@ -16,7 +16,7 @@ from polefuse.simulation.world.labelled_tokens import label_frame
 from polefuse.simulation.world.sector_world import SectorWorld
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
 from polefuse.training.quality import measure_rate_quality, transcode_tokens
-from tests.codec.recorded_tokens import get_used_tokens, record_both_worlds, record_tokens
+from tests.support.codec.recorded_tokens import get_used_tokens, record_both_worlds, record_tokens
 
 
 @pytest.fixture(scope="module", params=SHIPPED_NAMES)

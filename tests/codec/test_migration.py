@@ -6,7 +6,7 @@ import pytest
 from polefuse.codec.bundle import SHIPPED_NAMES, load_bundle
 from polefuse.codec.decoding import decode_measurements
 from polefuse.codec.encoding import encode_tokens
-from tests.archives import extract_archive
+from tests.support.archives import extract_archive
 
 
 @pytest.mark.parametrize("name", SHIPPED_NAMES)

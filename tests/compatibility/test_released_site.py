@@ -15,8 +15,8 @@ from polefuse.config.certificates import create_authority
 from polefuse.config.revisions import compute_checksum, is_decided
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
-from tests.archives import extract_archive
-from tests.server.cluster import Cluster, find_free_port, wait_until
+from tests.support.archives import extract_archive
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
 
 pytestmark = pytest.mark.processes
 
@@ -25,8 +25,8 @@ pytestmark = pytest.mark.processes
 SHIFTED_MAIN = """
 import json, sys, time
 from polefuse.cli.main import main
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.server.environment import NodeEnvironment
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.server.runtime.environment import NodeEnvironment
 offset_ns, change_times = int(sys.argv.pop(1)), json.loads(sys.argv.pop(1))
 NodeEnvironment.read_wall_ns = lambda _: time.time_ns() + offset_ns
 get_real_times = LocalFileSystem.get_times

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from polefuse.config import pole_edits, site_edits
 from polefuse.config.pole_table import apply_survey
 from polefuse.errors import InputError
-from tests.config.sites import build_nodes, build_test_site
+from tests.support.sites import build_nodes, build_test_site
 
 SITE = build_test_site()
 

@@ -7,7 +7,7 @@ from polefuse.config.files import load_client_tls, parse_token
 from polefuse.config.site import ZoneLink
 from polefuse.config.site_file import format_site, parse_header, parse_site
 from polefuse.errors import InputError
-from tests.config.sites import build_nodes, build_test_site
+from tests.support.sites import build_nodes, build_test_site
 
 SITE = build_test_site(nodes=build_nodes(4))
 

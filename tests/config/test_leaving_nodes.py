@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from polefuse.config import site_edits
 from polefuse.config.migration import plan_next_step
 from polefuse.errors import InputError
-from tests.config.sites import build_nodes, build_test_site
+from tests.support.sites import build_nodes, build_test_site
 
 
 @pytest.mark.parametrize("is_destroyed", [False, True])

@@ -15,8 +15,8 @@ from polefuse.config.geography import build_layout
 from polefuse.config.pole_file import load_pole_file
 from polefuse.config.site_directory import write_site_directory
 from polefuse.errors import InputError
-from polefuse.server.credentials import InstalledCredentials
-from tests.config.sites import build_test_site
+from polefuse.server.network.credentials import InstalledCredentials
+from tests.support.sites import build_test_site
 
 SITE = build_test_site()
 ARCHIVE = pack_bundle("compact")

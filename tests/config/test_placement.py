@@ -6,12 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.config import site_edits
-from polefuse.config.migration import plan_next_step
 from polefuse.config.placement import compute_sector_load
-from polefuse.config.site import Replica, validate_site
+from polefuse.config.site import Replica
 from polefuse.config.worker_loads import STANDBY_COST
 from polefuse.errors import InputError
-from tests.config.sites import build_nodes, build_test_site
+from tests.support.config.placement import list_steps
+from tests.support.sites import build_nodes, build_test_site
 
 
 def compute_peak_ratio(site, dead_node=None):
@@ -22,15 +22,6 @@ def compute_peak_ratio(site, dead_node=None):
             loads[replica] += compute_sector_load(sector) * (STANDBY_COST if priority else 1)
     worker_count = sum(node.workers for node in site.nodes if node.id != dead_node)
     return max(loads.values()) / (loads.total() / worker_count)
-
-
-def list_steps(current, target):
-    steps = [current]
-    while (step := plan_next_step(steps[-1], target)) is not None:
-        validate_site(step)
-        steps.append(step)
-        assert len(steps) < 10
-    return steps
 
 
 @pytest.mark.parametrize(("sector_count", "node_count"), [(8, 3), (40, 10), (200, 48)])

@@ -2,7 +2,7 @@ import pytest
 
 from polefuse.config.pole_table import add_pole_table
 from polefuse.errors import InputError
-from tests.config.sites import build_test_site
+from tests.support.sites import build_test_site
 
 TABLE = """name,intersection,sector,latitude,longitude,heading
 NE,Wharf & Brighton,Harbour,37.9101,-122.6859,225

@@ -16,7 +16,7 @@ from polefuse.config.site_builder import build_sectors
 from polefuse.config.site_directory import write_site_directory
 from polefuse.config.site_file import format_site, parse_site
 from polefuse.errors import InputError
-from tests.config.sites import build_test_site
+from tests.support.sites import build_test_site
 
 SITE = build_test_site()
 SITE_TEXT = format_site(SITE)

@@ -9,21 +9,15 @@ from polefuse.cli.server_addresses import parse_zone_links
 from polefuse.config import site_edits
 from polefuse.config.configuration import validate_change
 from polefuse.config.migration import plan_next_step
-from polefuse.config.site import Node, Replica, Sector
+from polefuse.config.site import Replica, Sector
 from polefuse.config.site_builder import build_site
 from polefuse.config.site_file import format_site, parse_site
 from polefuse.errors import InputError
-from tests.config.sites import build_intersection, build_test_site
-from tests.config.test_placement import list_steps
+from tests.support.config.placement import list_steps
+from tests.support.config.zones import build_zoned_nodes
+from tests.support.sites import build_intersection, build_test_site
 
 LINKS = parse_zone_links("a:b=10, a:c=60, b:c=60", list("abc"))
-
-
-def build_zoned_nodes(zones, workers=2):
-    return [
-        Node(index, f"n{index}", f"127.0.0.{index + 1}", workers=workers, zone=zone)
-        for index, zone in enumerate(zones)
-    ]
 
 
 def list_zones(site, sector):

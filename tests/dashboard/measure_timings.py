@@ -3,8 +3,8 @@
 import tempfile
 from pathlib import Path
 
-from tests.dashboard.browser import launch_browser, open_page, start_cluster
-from tests.dashboard.large_site import SECTOR_SIZE, route_large_site
+from tests.support.dashboard.browser import launch_browser, open_page, start_cluster
+from tests.support.dashboard.large_site import SECTOR_SIZE, route_large_site
 
 IDLE_DURATION_S = 10
 ZOOM_SCRIPT = """async (map) => {

@@ -11,8 +11,8 @@ pytest.importorskip("playwright")
 
 from playwright.sync_api import expect
 
-from tests.dashboard.browser import CHROMIUM_PATH, launch_browser, open_page, start_cluster
-from tests.dashboard.large_site import route_large_site
+from tests.support.dashboard.browser import CHROMIUM_PATH, launch_browser, open_page, start_cluster
+from tests.support.dashboard.large_site import route_large_site
 
 pytestmark = [
     pytest.mark.processes,

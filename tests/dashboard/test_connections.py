@@ -11,8 +11,8 @@ from aiohttp import web
 
 from polefuse.config.site import Node
 from polefuse.server.dashboard.endpoints import DashboardEndpoints
-from tests.dashboard.browser import CHROMIUM_PATH, launch_browser
-from tests.server.cluster import find_free_port
+from tests.support.dashboard.browser import CHROMIUM_PATH, launch_browser
+from tests.support.process_cluster import find_free_port
 
 pytestmark = [
     pytest.mark.processes,

@@ -12,8 +12,8 @@ pytest.importorskip("playwright")
 from playwright.sync_api import expect
 
 from polefuse.config.certificates import create_authority
-from tests.dashboard.browser import CHROMIUM_PATH, launch_browser
-from tests.server.cluster import Cluster
+from tests.support.dashboard.browser import CHROMIUM_PATH, launch_browser
+from tests.support.process_cluster import Cluster
 
 pytestmark = pytest.mark.processes
 

@@ -7,19 +7,21 @@ import numpy as np
 import pytest
 
 from polefuse.constants import BUS, CAR, CLASS_NAMES, CYCLIST, PEDESTRIAN, TRUCK
-from tests.fusion.detection_site import Case, DetectionSite, draw_case
-from tests.fusion.signal_traffic import STEP_S, RoadUser
-from tests.fusion.test_detection_sweep import (
+from tests.support.fusion.ambiguous_detections import (
+    count_objects_from_disjoint_views,
+    create_adjacent_pair_site,
+    create_path,
+    measure_merged_share,
+)
+from tests.support.fusion.detection_site import Case, DetectionSite, draw_case
+from tests.support.fusion.detection_sweep import (
     CAMERA_AND_RADAR,
     DisagreeingSite,
     check_site,
     create_column,
     create_standing_users,
 )
-
-
-def create_path(start_m, speed_m_s):
-    return [start_m + speed_m_s * STEP_S * step for step in range(1000)]
+from tests.support.fusion.signal_traffic import STEP_S, RoadUser
 
 
 def create_mislabelling_site(case, user, probability):
@@ -161,34 +163,9 @@ def test_growing_queue_is_tracked_although_its_pole_omits_tokens(rate_hz, seed):
     check_site(DetectionSite(case, [users]))
 
 
-def count_objects_from_disjoint_views(class_index, spacing_m):
-    """Return the object count after 30 s in which each of two poles reports one of two points."""
-
-    def select_side(is_first, detections):
-        return detections[:1] if is_first else detections[1:]
-
-    offsets_m = (spacing_m / 2, -spacing_m / 2)
-    sides = [RoadUser(class_index, 1, 0, create_path(x_m + 9j, 0)) for x_m in offsets_m]
-    site = DisagreeingSite(Case(pole_count=2), sides, select_side)
-    return (site.run_frames(300)[-1].objects.scores >= 0.5).sum()
-
-
 @pytest.mark.parametrize("class_index", [TRUCK, BUS])
 def test_wide_vehicle_whose_opposite_sides_two_poles_report_is_published_once(class_index):
     assert count_objects_from_disjoint_views(class_index, 2.5) == 1
-
-
-def create_adjacent_pair_site(case, offset_m):
-    """Return a site whose first pole sees only a pedestrian, and the others only a cyclist."""
-
-    def hide_user(is_first, detections):
-        return detections[:1] if is_first else detections[1:]
-
-    users = [
-        RoadUser(PEDESTRIAN, 1, 0, create_path(-9 + 9j, 0)),
-        RoadUser(CYCLIST, 1, 0, create_path(-9 + 9j + offset_m, 0)),
-    ]
-    return DisagreeingSite(case, users, hide_user)
 
 
 def test_pedestrian_within_a_metre_of_a_cyclist_is_published_although_no_pole_sees_both():
@@ -342,21 +319,6 @@ def test_waiting_road_user_has_the_class_of_most_poles(class_index, label, pole_
     users = [RoadUser(class_index, 1, 0, create_path(-6 - 15j, 0))]
     case = Case(duration_s=15, pole_count=pole_count, noise_m=noise_m)
     check_site(DisagreeingSite(case, users, change_labels), min_count=100)
-
-
-def measure_merged_share(spacing_m):
-    """Return the share of results that lack a runner or a cyclist, if no pole sees both."""
-
-    def hide_user(is_first, detections):
-        return detections[:1] if is_first else detections[1:]
-
-    users = [
-        RoadUser(PEDESTRIAN, 1, 0, create_path(-27 + 9j, 3)),
-        RoadUser(CYCLIST, 1, 0, create_path(-27 + (9 - spacing_m) * 1j, 3)),
-    ]
-    sites = [DisagreeingSite(Case(seed, noise_m=0.3), users, hide_user) for seed in range(10)]
-    outcomes = [item for site in sites for item in site.run_frames(150)[10:]]
-    return np.mean([(item.objects.scores >= 0.5).sum() < 2 for item in outcomes])
 
 
 def test_runner_beside_a_cyclist_is_mostly_published_although_no_pole_sees_both():

@@ -11,7 +11,7 @@ from polefuse.constants import TOKENS_PER_POLE
 from polefuse.errors import InputError
 from polefuse.fusion.parameters import FORMAT_VERSION
 from polefuse.fusion.sector_fusion import SectorFusion
-from tests.fusion.scenes import BUNDLE, FIRST_FRAME, Actor, Scene
+from tests.support.fusion.scenes import BUNDLE, FIRST_FRAME, Actor, Scene
 
 
 def test_invalid_batch_is_refused_and_changes_nothing():

@@ -11,31 +11,26 @@ from polefuse.errors import InputError
 from polefuse.evaluation.report import build_report
 from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
 from polefuse.fusion.interface import Coverage
-from polefuse.fusion.poles import BEARING_BIN_COUNT
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
-from tests.fusion.scenes import BUNDLE, score_frames, select_rows, simulate_sector
+from tests.support.fusion.calibration import (
+    SETTINGS,
+    estimate_visibilities,
+    export_priors,
+    fuse_batches,
+    list_estimates,
+    measure_surface_share_errors,
+    replace_fields,
+    simulate_world,
+    survey_wrongly,
+)
+from tests.support.fusion.scenes import BUNDLE, score_frames, select_rows
 
-SETTINGS = {"seed": 21, "site": {"intersections": 4}}
-FRAME_COUNT = 200
 FAULTY_ROWS = [0, 5, 10, 15]  # one pole of each intersection
 IS_FAULTY = np.isin(np.arange(16), FAULTY_ROWS)
-
-
-def simulate_world(frame_count=FRAME_COUNT, **settings):
-    return simulate_sector(parse_scenario(SETTINGS | settings), frame_count)
-
-
-def fuse_batches(layout, batches, bundle=BUNDLE):
-    """Return the fusion, its results, and [frame, pole] whether the pole was excluded."""
-    fusion, results, exclusions = SectorFusion(layout, bundle), [], []
-    for batch in batches:
-        results.append(fusion.fuse_frame(*batch))
-        exclusions.append(fusion.pole_weights == 0)
-    return fusion, results, np.array(exclusions)
 
 
 @functools.cache
@@ -57,19 +52,6 @@ def assert_matches_healthy_results(results, first_frame):
     assert score_frames(actual, frames).mean_ap > score_frames(expected, frames).mean_ap - 1
     assert count_objects(actual) < 1.02 * count_objects(expected)
     assert count_alarms(actual) <= 1.2 * count_alarms(expected) + 3
-
-
-def survey_wrongly(layout, is_faulty, angle_deg=0.0, offset_xy_m=(0.0, 0.0)):
-    return dataclasses.replace(
-        layout,
-        pole_heading_rad=layout.pole_heading_rad - np.radians(angle_deg) * is_faulty,
-        pole_xy_m=layout.pole_xy_m - np.outer(is_faulty, offset_xy_m),
-    )
-
-
-def replace_fields(batch, **fields):
-    arrays = {name: np.asarray(value, np.float32) for name, value in fields.items()}
-    return *batch[:3], batch[3]._replace(**arrays)
 
 
 def move_faulty_tokens(batch, move_positions):
@@ -304,19 +286,6 @@ def test_frozen_and_meaningless_poles_cost_no_more_than_cut_poles(bundle, mode):
     assert mean_aps[0] > mean_aps[1] - 1
 
 
-def export_priors(fusion):
-    """Return the estimates as the `calibration` section of a bundle's fusion parameters."""
-    calibration = fusion.calibration
-    errors = calibration._state.groups["current"]["errors"][calibration._pole_index]
-    rows = np.column_stack([errors, calibration._poles["variance_scale"]]).round(5).tolist()
-    priors = (dict(zip(PolePrior.__struct_fields__, row, strict=True)) for row in rows)
-    return {"poles": {str(pole_id): prior for pole_id, prior in enumerate(priors)}}
-
-
-def list_estimates(fusion, name):
-    return np.array([prior[name] for prior in export_priors(fusion)["poles"].values()])
-
-
 def test_range_scale_of_a_pole_is_estimated():
     layout, batches, _ = simulate_world()
     scaled = [move_faulty_tokens(batch, lambda positions: positions / 1.04) for batch in batches]
@@ -334,37 +303,9 @@ def test_noisy_pole_gets_a_larger_variance():
     assert not exclusions.any()
 
 
-def measure_surface_share_errors():
-    """Yield the error of each pole's estimate, without a surface bias and with one."""
-    layout, batches, frames = simulate_world()
-    shifted = []
-    for batch, frame in zip(batches, frames, strict=True):
-        candidates = frame.sensors.candidates[frame.sensors.candidate_indices[batch[1:3]]]
-        sources = frame.sensors.sources[candidates["source_index"]]
-        positions = batch[3].position_xy_m
-        angles = np.arctan2(*positions.T[::-1]) - sources["heading_rad"]
-        surface_m = 0.5 * np.minimum(
-            sources["length_m"] / (abs(np.cos(angles)) + 1e-6),
-            sources["width_m"] / (abs(np.sin(angles)) + 1e-6),
-        )
-        scales = 1 - 0.4 * surface_m / (np.hypot(*positions.T) + 1e-3)
-        shifted.append(replace_fields(batch, position_xy_m=positions * scales[:, None]))
-    for tokens, expected in ((batches, 0.0), (shifted, 0.4)):
-        yield list_estimates(fuse_batches(layout, tokens)[0], "surface_share") - expected
-
-
 def test_surface_bias_is_estimated():
     for errors in measure_surface_share_errors():
         assert abs(errors.mean()) <= 0.12
-
-
-def estimate_visibilities():
-    """Return the visibility of each pole and bearing, and its angle from the camera's axis."""
-    layout, batches, _ = simulate_world(sensors={"camera_field_deg": 100})
-    visibilities = fuse_batches(layout, batches)[0].pole_health.visibilities
-    bearings = (np.arange(BEARING_BIN_COUNT) + 0.5) * 2 * np.pi / BEARING_BIN_COUNT
-    angles_deg = np.degrees(np.arccos(np.cos(bearings - layout.pole_heading_rad[:, None])))
-    return visibilities, angles_deg
 
 
 def test_field_of_view_is_estimated():

@@ -3,10 +3,10 @@
 import pytest
 
 from polefuse.constants import CAR, PEDESTRIAN
-from tests.fusion.detection_site import Case, DetectionSite, draw_case
-from tests.fusion.signal_traffic import STEP_S, RoadUser
-from tests.fusion.test_ambiguous_detections import create_path
-from tests.fusion.test_detection_sweep import DisagreeingSite, check_site
+from tests.support.fusion.ambiguous_detections import create_path
+from tests.support.fusion.detection_site import Case, DetectionSite, draw_case
+from tests.support.fusion.detection_sweep import DisagreeingSite, check_site
+from tests.support.fusion.signal_traffic import STEP_S, RoadUser
 
 
 def list_likely_ids(outcomes):

@@ -3,29 +3,24 @@
 import json
 import shutil
 
-import numpy as np
 import pytest
 
 from polefuse.codec.bundle import SHIPPED_DIRECTORY
 from polefuse.codec.sensor_calibration import QUALITY_FEATURE_COUNT
 from polefuse.constants import BUS, CAR, CLASS_COUNT, CYCLIST, PEDESTRIAN, TRUCK
-from tests.fusion.detection_site import OPTIONAL_FIELDS, Case, DetectionSite, draw_case
-from tests.fusion.signal_traffic import DIRECTIONS, STEP_S, RoadUser
+from tests.support.fusion.detection_site import OPTIONAL_FIELDS, Case, DetectionSite, draw_case
+from tests.support.fusion.detection_sweep import (
+    CAMERA_AND_RADAR,
+    RADAR,
+    DisagreeingSite,
+    check_site,
+    create_column,
+    create_standing_users,
+    measure_bus_size,
+)
+from tests.support.fusion.signal_traffic import DIRECTIONS, RoadUser
 
-# The greatest share of the road users in view. Any other kind of error must not occur at all.
-ERROR_LIMITS = {"missed": 0.005, "false": 0.005, "misplaced": 0.01, "turned": 0.005}
-RADAR, CAMERA_AND_RADAR = (("radar",),), (("camera", "radar"),)
 RADAR_OR_CAMERA = (("radar",), ("camera",))
-
-
-def check_site(site, min_count=300, limits=ERROR_LIMITS):
-    counts = site.count_errors(site.case.duration_s)
-    user_count = counts.pop("road_user")
-    assert user_count >= min_count
-    excesses = {
-        kind: count for kind, count in counts.items() if count > limits.get(kind, 0) * user_count
-    }
-    assert not excesses, f"of {user_count} road users in {site.case}"
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -76,16 +71,6 @@ def test_random_site_with_misses_and_clutter_publishes_its_traffic(seed):
     check_site(DetectionSite(draw_case(seed, miss_probability=0.2, clutter_probability=0.3)))
 
 
-def create_column(speed_m_s, class_index=CAR):
-    """Return vehicles that pass in both directions at a constant speed, 2.5 s apart."""
-    along_m = np.arange(-70, 70, speed_m_s * STEP_S)
-    return [
-        RoadUser(class_index, direction, first_step, list(direction * (along_m - 2j)))
-        for direction, offset in ((1, 0), (-1, 17))
-        for first_step in range(offset, round(30 / STEP_S), round(2.5 / STEP_S))
-    ]
-
-
 @pytest.mark.parametrize("fields", [(), ("heading",), ("speed",)])
 @pytest.mark.parametrize("pole_count", [1, 4])
 @pytest.mark.parametrize(("rate_hz", "speed_m_s"), [(2, 14), (2, 22), (3, 25), (5, 33), (10, 38)])
@@ -126,29 +111,6 @@ def test_results_after_an_outage_are_incomplete_until_they_list_all_road_users(f
     assert len(results) - len(counts) < 25
 
 
-class DisagreeingSite(DetectionSite):
-    """change_detections takes whether a pole is the first, and its detections."""
-
-    def __init__(self, case, users, change_detections):
-        self._change_detections = change_detections
-        super().__init__(case, [users])
-
-    def _detect_users(self, sensor, *arguments):
-        detections = super()._detect_users(sensor, *arguments)
-        return self._change_detections(sensor is self.sensors[0], detections)
-
-
-def measure_bus_size(first_fields, other_fields):
-    """Return the published size, if the first pole and the others add these detection fields."""
-
-    def add_fields(is_first, detections):
-        return [item | (first_fields if is_first else other_fields) for item in detections]
-
-    users = [RoadUser(BUS, 1, 0, [9j] * 400)]
-    site = DisagreeingSite(Case(), users, add_fields)
-    return site.run_frames(40)[-1].objects.size_m[0]
-
-
 def test_measurements_of_a_typical_length_outweigh_a_wrong_one():
     assert measure_bus_size({"length_m": 6}, {"length_m": 12})[0] > 9
 
@@ -177,14 +139,6 @@ def test_pedestrian_and_cyclist_that_no_pole_sees_together_are_both_published(of
         RoadUser(CYCLIST, 1, 0, [-9 + 9j + offset_m] * 400),
     ]
     check_site(DisagreeingSite(Case(duration_s=19), users, hide_user))
-
-
-def create_standing_users():
-    """Return one road user of each class, which has never moved."""
-    return [
-        RoadUser(index, 1, 0, [complex(-6, 5 * index - 10)] * round(20 / STEP_S))
-        for index in range(CLASS_COUNT)
-    ]
 
 
 @pytest.mark.parametrize("fields", [(), ("speed",), OPTIONAL_FIELDS])

@@ -7,7 +7,7 @@ from benchmarks.pole_calibration import record_health
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
-from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
+from tests.support.fusion.calibration import fuse_batches, simulate_world, survey_wrongly
 
 
 @pytest.mark.parametrize(("angle_deg", "offset_m"), [(0, 3), (8, 0)])

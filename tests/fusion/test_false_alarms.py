@@ -5,9 +5,9 @@ import pytest
 
 from polefuse.constants import BUS, CAR, TRUCK
 from polefuse.fusion.sizes import CLASS_SIZES_M
-from tests.fusion.detection_site import Case, DetectionSite, draw_case
-from tests.fusion.signal_traffic import DIRECTIONS, STEP_S, RoadUser
-from tests.fusion.test_detection_sweep import check_site
+from tests.support.fusion.detection_site import Case, DetectionSite, draw_case
+from tests.support.fusion.detection_sweep import check_site
+from tests.support.fusion.signal_traffic import DIRECTIONS, STEP_S, RoadUser
 
 ARRIVAL_S = 16
 TIMES_S = np.arange(0, ARRIVAL_S + 3, STEP_S)

@@ -15,7 +15,7 @@ from polefuse.fusion.networks import (
 from polefuse.simd.arrays import get_block_rows
 from polefuse.simd.blocks import allocate_rows, load_rows, store_block, view_columns
 from polefuse.simulation.scenario_file import parse_scenario
-from tests.fusion.scenes import BUNDLE
+from tests.support.fusion.scenes import BUNDLE
 from tools.fit_fusion.episodes import record_episode
 from tools.fit_fusion.examples import extract_examples
 from tools.fit_fusion.gradients import SlotPass, differentiate_pair_loss, differentiate_slot_loss

@@ -5,10 +5,11 @@ import math
 import numpy as np
 import pytest
 
-from polefuse.constants import BUS, CAR
-from tests.fusion.detection_site import Case, DetectionSite
-from tests.fusion.signal_traffic import DIRECTIONS, STEP_S, RoadUser, generate_traffic
-from tests.fusion.test_detection_sweep import check_site
+from polefuse.constants import CAR
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.detection_sweep import check_site
+from tests.support.fusion.invented_corrections import TwoLaneSite, create_side_by_side_site
+from tests.support.fusion.signal_traffic import DIRECTIONS, STEP_S, RoadUser, generate_traffic
 
 GAP_START_S = 8.0
 
@@ -37,27 +38,6 @@ def test_outward_pole_with_an_empty_view_is_not_excluded():
     outward_sensor, is_in_view = site.sensors[0], site.is_in_view
     site.is_in_view = lambda sensor, point: sensor != outward_sensor and is_in_view(sensor, point)
     assert not site.count_errors(60)["faulty_pole"]
-
-
-class TwoLaneSite(DetectionSite):
-    """Two poles at one approach. The second one is shift_m from its surveyed position."""
-
-    def __init__(self, seed, shift_m=0j):
-        users, self.shift_m = [], shift_m
-        for index in range(2):
-            traffic = generate_traffic(np.random.default_rng([seed, index]), 90, headway_s=5)
-            users += [
-                user._replace(positions_m=[item - 3.3j * index for item in user.positions_m])
-                for user in traffic
-                if user.direction == 1 and user.class_index <= BUS
-            ]
-        super().__init__(Case(seed, 90, pole_count=2), [users])
-        self.sensors[1] = self.sensors[1]._replace(position_m=self.sensors[1].position_m + shift_m)
-
-    def is_in_view(self, sensor, position_m):
-        """Without shift_m, each pole sees one lane."""
-        is_own_lane = (position_m.imag < -3.4) == (sensor == self.sensors[1])
-        return super().is_in_view(sensor, position_m) and (is_own_lane or bool(self.shift_m))
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -117,17 +97,6 @@ def test_knocked_pole_is_corrected(turn_deg, shift_m, field_deg, has_gap):
     errors_deg = np.degrees(health.heading_error_rad)
     np.testing.assert_allclose(errors_deg, turn_deg * is_knocked, atol=1.5)
     np.testing.assert_allclose(health.offset_xy_m @ [1, 1j], shift_m * is_knocked, atol=0.6)
-
-
-def create_side_by_side_site():
-    """For 30 s, both lanes have identical traffic."""
-    site, switch_step = TwoLaneSite(0), 30 / STEP_S
-    users = [user for user in site.users[0] if user.first_step >= switch_step]
-    for user in site.users[0]:
-        if user.first_step < switch_step and user.positions_m[0].imag > -3.4:
-            users += [user, user._replace(positions_m=[item - 3.3j for item in user.positions_m])]
-    site.users[0] = users
-    return site
 
 
 def test_adjacent_lanes_whose_first_vehicles_drive_side_by_side_end_with_their_survey():

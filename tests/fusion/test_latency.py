@@ -10,7 +10,7 @@ from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
-from tests.fusion.scenes import FIRST_FRAME, Actor, Scene
+from tests.support.fusion.scenes import FIRST_FRAME, Actor, Scene
 
 
 def fuse_views(scene, actors_by_pole):

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from polefuse.constants import BUS, CAR
-from tests.fusion import signal_traffic
-from tests.fusion.detection_site import Case, DetectionSite
-from tests.pole.detectors import Detector, DetectorCluster, RoadUser, list_nothing
-from tests.sector.cluster import RADIO_DELAY_NS
+from tests.support.fusion import signal_traffic
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser, list_nothing
+from tests.support.sector_cluster import RADIO_DELAY_NS
 
 POSITIONS_M = (8 + 6j, -8 - 6j, -8 + 6j, 8 - 6j)
 

@@ -3,14 +3,14 @@
 import pytest
 
 from polefuse.constants import CAR, PEDESTRIAN
-from tests.fusion.detection_site import Case, DetectionSite
-from tests.fusion.signal_traffic import DIRECTIONS, RoadUser
-from tests.fusion.test_detection_sweep import (
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.detection_sweep import (
     DisagreeingSite,
     check_site,
     create_column,
     create_standing_users,
 )
+from tests.support.fusion.signal_traffic import DIRECTIONS, RoadUser
 
 
 def test_reflection_with_a_low_score_is_published_with_a_low_score():

@@ -19,7 +19,7 @@ from polefuse.jit import kernel
 from polefuse.simd.arrays import get_block_rows
 from polefuse.simd.blocks import allocate_records, load_rows, store_block, view_columns
 from polefuse.simd.vectors import convert_to_floats
-from tests.fusion.reference_filter import Gaussian, filter_frame
+from tests.support.fusion.reference_filter import Gaussian, filter_frame
 
 
 @kernel

@@ -1,28 +1,9 @@
 """A wrong survey is corrected although every pole of the intersection is often occluded."""
 
-import numpy as np
 import pytest
 
-from tests.fusion.test_shared_road_users import (
-    DURATION_S,
-    OCCLUSION_PERIOD_S,
-    StreetSite,
-    generate_street,
-)
-
-
-def build_visibility(seed, user_count, probability):
-    """Return is_visible for four poles, which detect a road user in a period with probability."""
-    random = np.random.default_rng(seed)
-    random.choice(2, 2)  # advances the generator to the scenes that first showed the bug
-    phases_s = random.uniform(0, OCCLUSION_PERIOD_S, user_count)
-    is_detected = random.random((4, user_count, DURATION_S)) < probability
-
-    def is_visible(pole, index, time_s):
-        period_index = int((time_s + phases_s[index]) // OCCLUSION_PERIOD_S)
-        return time_s > 0 and is_detected[pole, index, period_index]
-
-    return is_visible
+from tests.support.fusion.occluded_poles import build_visibility
+from tests.support.fusion.shared_road_users import StreetSite, generate_street
 
 
 def check_occluded_correction(seed, probability):

@@ -6,27 +6,13 @@ import numpy as np
 import pytest
 
 from polefuse.constants import CAR
-from tests.fusion.test_shared_road_users import generate_lane, generate_street
-from tests.fusion.test_surveyed_street import LateSite
-
-LATE_STARTS_S = (0, 0, 32, 0)
-
-
-def create_split_site(seed, northern_users, southern_users, lag_s=0.0, starts_s=(0, 0, 0, 0)):
-    """Poles 0 and 1 see only northern_users, and poles 2 and 3 only southern_users."""
-
-    def is_visible(pole, index, _):
-        return (pole < 2) == (index < len(northern_users))
-
-    return LateSite(seed, northern_users + southern_users, is_visible, lag_s, starts_s)
-
-
-def create_parallel_site(seed, distance_m=22, **options):
-    northern_users = [
-        user._replace(positions_m=[item + 1j * distance_m for item in user.positions_m])
-        for user in generate_street(seed, 7.5, 6)
-    ]
-    return create_split_site(seed, northern_users, generate_street(seed + 100, 7.5, 6), **options)
+from tests.support.fusion.parallel_streets import (
+    LATE_STARTS_S,
+    check_wrong_survey_beside_a_parallel_street,
+    create_parallel_site,
+    create_split_site,
+)
+from tests.support.fusion.shared_road_users import generate_lane
 
 
 @pytest.mark.parametrize("starts_s", [(0, 0, 0, 0), (0, 0, math.inf, 0)])
@@ -84,12 +70,7 @@ def test_poles_keep_their_survey_beside_a_parallel_street_whose_pavement_touches
 
 @pytest.mark.parametrize("seed", [201, 203, 206, 233, 282])
 def test_wrong_survey_neither_turns_nor_excludes_a_pole_of_a_parallel_street(seed):
-    site = create_parallel_site(seed, starts_s=LATE_STARTS_S)
-    site.move_pole(0, 4j, 0)
-    for time_s in range(1, 31):
-        site.run_until(site.convert_time(time_s))
-        health = site.get_fusion().pole_health
-        assert health.weights.all() and not health.is_misaligned[2:].any(), time_s
+    check_wrong_survey_beside_a_parallel_street(seed)
 
 
 def test_agreement_with_the_partner_does_not_allow_moving_a_pole_to_the_adjacent_lane():

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from polefuse.constants import PEDESTRIAN
-from tests.fusion.test_invented_corrections import TwoLaneSite
-from tests.fusion.test_parallel_streets import create_parallel_site
-from tests.fusion.test_shared_road_users import DURATION_S, StreetSite, generate_lane
+from tests.support.fusion.invented_corrections import TwoLaneSite
+from tests.support.fusion.parallel_streets import create_parallel_site
+from tests.support.fusion.shared_road_users import DURATION_S, StreetSite, generate_lane
 
 
 class BlindRadarSite(TwoLaneSite):

@@ -4,7 +4,7 @@ import pytest
 
 from polefuse.fusion.parameters import FORMAT_VERSION
 from polefuse.fusion.sector_fusion import SectorFusion
-from tests.fusion.scenes import BUNDLE, Actor, Scene
+from tests.support.fusion.scenes import BUNDLE, Actor, Scene
 
 
 def publish_objects(distance_m, poles):

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from polefuse.constants import CAR
-from tests.fusion.detection_site import Case, DetectionSite
-from tests.fusion.signal_traffic import STEP_S, RoadUser
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.signal_traffic import STEP_S, RoadUser
 
 DURATION_S = 70
 

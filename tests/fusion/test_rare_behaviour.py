@@ -9,7 +9,7 @@ from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
-from tests.fusion.scenes import BUNDLE, SectorFusion
+from tests.support.fusion.scenes import BUNDLE, SectorFusion
 from tools.fit_fusion.episodes import record_episode
 
 INTERSECTION_COUNT = 12

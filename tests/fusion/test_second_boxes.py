@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from polefuse.constants import CYCLIST, PEDESTRIAN
-from tests.fusion.detection_site import Case, DetectionSite
-from tests.fusion.signal_traffic import RoadUser
-from tests.fusion.test_ambiguous_detections import create_path
-from tests.fusion.test_detection_sweep import ERROR_LIMITS, DisagreeingSite, check_site
+from tests.support.fusion.ambiguous_detections import create_path
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.detection_sweep import ERROR_LIMITS, DisagreeingSite, check_site
+from tests.support.fusion.signal_traffic import RoadUser
 
 
 def measure_duplicate_share(max_score):

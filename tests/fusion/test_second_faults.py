@@ -2,34 +2,7 @@
 
 import pytest
 
-from tests.fusion.test_occluded_poles import build_visibility
-from tests.fusion.test_shared_road_users import StreetSite, generate_street
-
-
-class OccludedSite(StreetSite):
-    """Each pole detects road users with probability. The images of pole 1 are lag_s late."""
-
-    lag_s = 0.0
-
-    def __init__(self, seed, pole_count, probability):
-        users = generate_street(seed, 10, 0.5)
-        is_visible = build_visibility(seed, len(users), probability)
-        super().__init__(seed, users, is_visible, (0,) * pole_count)
-
-    def _detect_users(self, sensor, name, users, time_s):
-        lag_s = self.lag_s * (sensor is self.sensors[1])
-        return super()._detect_users(sensor, name, users, time_s - lag_s)
-
-
-def check_move_after_correction(seed, shift_m, turn_deg):
-    site = OccludedSite(seed, 2, 0.75)
-    site.move_pole(1, shift_m, turn_deg)
-    site.run_until(site.convert_time(20))
-    assert site.measure_disagreement(1) < 0.6
-    site.move_pole(1, 8j, 10)
-    for time_s in range(32, 50):
-        site.run_until(site.convert_time(time_s))
-        assert site.measure_disagreement(1) < 1, time_s
+from tests.support.fusion.second_faults import OccludedSite, check_move_after_correction
 
 
 def check_latency_after_correction(seed, shift_m, turn_deg):

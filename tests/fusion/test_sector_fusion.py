@@ -11,19 +11,16 @@ from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario_file import parse_scenario
-from tests.fusion.scenes import BUNDLE, score_frames, select_rows, simulate_sector
+from tests.support.fusion import sector_fusion
+from tests.support.fusion.scenes import BUNDLE, score_frames, select_rows, simulate_sector
+from tests.support.fusion.sector_fusion import (
+    FRAME_COUNT,
+    SETTINGS,
+    check_object_ids_after_takeovers,
+    fuse_batches,
+)
 
-SETTINGS = {"seed": 11, "site": {"intersections": 9}, "traffic": {"hazards_per_minute": 8}}
-FRAME_COUNT = 150
-
-
-@pytest.fixture(scope="module")
-def sector():
-    return simulate_sector(parse_scenario(SETTINGS), FRAME_COUNT)
-
-
-def fuse_batches(fusion, batches):
-    return [fusion.fuse_frame(*batch) for batch in batches]
+sector = sector_fusion.sector
 
 
 def create_empty_outcome(layout, reason=AbstainReason.NONE):
@@ -127,22 +124,6 @@ def test_new_owner_keeps_ids_and_accuracy(sector, own_frame_count):
         assert not np.isin(new_ids, retired_ids).any()
     uninterrupted_ap = score_frames(results[60:], frames[60:70]).mean_ap
     assert score_frames(continued, frames[60:70]).mean_ap > uninterrupted_ap - 2
-
-
-def check_object_ids_after_takeovers(sector, id_shift):
-    layout, batches, _ = sector
-    objects = fuse_batches(SectorFusion(layout, BUNDLE), batches[:20])[-1].objects
-    # One object remains from a layout whose IDs differed by id_shift. All others are new.
-    columns = (column[:1] for column in objects[1:])
-    remaining = objects._make((np.minimum(objects.offsets, 1), *columns))
-    remaining = remaining._replace(object_ids=remaining.object_ids + np.uint32(id_shift))
-    owner_ids = []
-    for start in (20, 40):
-        fusion = SectorFusion(layout, BUNDLE)
-        fusion.seed_slots(batches[start - 1][0], remaining)
-        results = fuse_batches(fusion, batches[start : start + 20])
-        owner_ids.append({key for item in results for key in item.objects.object_ids.tolist()})
-    assert owner_ids[0] & owner_ids[1] <= set(remaining.object_ids.tolist())
 
 
 @pytest.mark.parametrize("id_shift", [2**25, 2**30, 2**31 + 2**30])

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from polefuse.constants import BUS
-from tests.fusion.detection_site import Case, DetectionSite
-from tests.fusion.signal_traffic import generate_traffic
-from tests.fusion.test_shared_road_users import StreetSite, generate_street
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.shared_road_users import StreetSite, generate_street
+from tests.support.fusion.signal_traffic import generate_traffic
 
 FAILURE_S = 15
 RADAR_DIRECTIONS = (-1, 1, 1j, -1j)  # by pole, of the traffic that its radar sees

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from polefuse.constants import BUS
-from tests.fusion.detection_site import Case
-from tests.fusion.scenes import FIRST_FRAME, Actor, Scene
-from tests.fusion.signal_traffic import RoadUser
-from tests.fusion.test_detection_sweep import DisagreeingSite
+from tests.support.fusion.detection_site import Case
+from tests.support.fusion.detection_sweep import DisagreeingSite
+from tests.support.fusion.scenes import FIRST_FRAME, Actor, Scene
+from tests.support.fusion.signal_traffic import RoadUser
 
 
 @pytest.mark.parametrize("absent_axis", [0, 1])

@@ -3,10 +3,10 @@
 import pytest
 
 from polefuse.constants import BUS
-from tests.fusion.detection_site import Case
-from tests.fusion.signal_traffic import RoadUser
-from tests.fusion.test_ambiguous_detections import create_path
-from tests.fusion.test_detection_sweep import DisagreeingSite
+from tests.support.fusion.ambiguous_detections import create_path
+from tests.support.fusion.detection_site import Case
+from tests.support.fusion.detection_sweep import DisagreeingSite
+from tests.support.fusion.signal_traffic import RoadUser
 
 
 def count_adjacent_buses(seed, is_view_shared, spacing_m=3.5, noise_m=0.1):

@@ -1,30 +1,17 @@
 """Cyclists and latencies do not change the pose of a correctly surveyed pole."""
 
-import math
-
 import numpy as np
 import pytest
 
 from polefuse.constants import CYCLIST, PEDESTRIAN
-from tests.fusion.signal_traffic import STEP_S, RoadUser
-from tests.fusion.test_shared_road_users import (
+from tests.support.fusion.shared_road_users import (
     DURATION_S,
     PEDESTRIAN_RANGE_M,
     StreetSite,
     generate_street,
 )
-
-
-class LateSite(StreetSite):
-    """The images of pole 2 are lag_s older than it reports."""
-
-    def __init__(self, seed, users, is_visible, lag_s, starts_s=(0, math.inf, 0)):
-        self.lag_s = lag_s
-        super().__init__(seed, users, is_visible, starts_s)
-
-    def _detect_users(self, sensor, name, users, time_s):
-        lag_s = self.lag_s * (sensor is self.sensors[2])
-        return super()._detect_users(sensor, name, users, time_s - lag_s)
+from tests.support.fusion.signal_traffic import STEP_S, RoadUser
+from tests.support.fusion.surveyed_street import LateSite
 
 
 def create_site(seed, users, lag_s=0.0):

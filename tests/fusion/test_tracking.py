@@ -12,7 +12,7 @@ from polefuse.fusion.grid import MAX_NEIGHBOURS
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.results.tables import DEFAULT_ALARM_THRESHOLD, HazardKind
-from tests.fusion.scenes import BUNDLE, FIRST_FRAME, Actor, Scene
+from tests.support.fusion.scenes import BUNDLE, FIRST_FRAME, Actor, Scene
 
 
 @pytest.mark.parametrize("stride", [1, 4])

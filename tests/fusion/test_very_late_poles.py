@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.fusion.detection_site import Case, DetectionSite
-from tests.fusion.test_shared_road_users import generate_street
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.shared_road_users import generate_street
 
 LATENCY_S = 3.0
 

@@ -1,7 +1,7 @@
 """Abstains although evidence had arrived, and abstains with a false reason."""
 
-from tests.known_issues.marks import mark_known_issue
-from tests.simulation.test_virtual_run import compute_report
+from tests.support.known_issues import mark_known_issue
+from tests.support.simulation.virtual_run import compute_report
 
 
 @mark_known_issue("an intersection with few grants can lose all of three frames' uploads")

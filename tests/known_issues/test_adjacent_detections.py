@@ -1,12 +1,12 @@
 """Road users that fusion merges with a neighbour, or confirms late or never."""
 
 from polefuse.constants import PEDESTRIAN
-from tests.fusion.detection_site import Case, DetectionSite
-from tests.fusion.signal_traffic import RoadUser
-from tests.fusion.test_ambiguous_detections import create_path
-from tests.fusion.test_camera_and_radar import collect_low_score_classes
-from tests.fusion.test_detection_sweep import check_site
-from tests.known_issues.marks import mark_known_issue
+from tests.support.fusion.ambiguous_detections import create_path
+from tests.support.fusion.camera_and_radar import collect_low_score_classes
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.detection_sweep import check_site
+from tests.support.fusion.signal_traffic import RoadUser
+from tests.support.known_issues import mark_known_issue
 
 
 @mark_known_issue("misses are counted per pole, and its sensors' tokens rarely share a frame")

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from polefuse.constants import CAR
-from tests.fusion.signal_traffic import STEP_S, _drive_lane
-from tests.fusion.test_shared_road_users import StreetSite
-from tests.known_issues.marks import mark_known_issue
+from tests.support.fusion.shared_road_users import StreetSite
+from tests.support.fusion.signal_traffic import STEP_S, _drive_lane
+from tests.support.known_issues import mark_known_issue
 
 PHASE_STEP_COUNT = round(30 / STEP_S)
 

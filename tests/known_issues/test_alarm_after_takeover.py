@@ -6,9 +6,9 @@ import pytest
 
 from polefuse.constants import SECOND_NS
 from polefuse.results.packing import unpack_outcome
-from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.pole.detectors import Detector, DetectorCluster, RoadUser
-from tests.sector.cluster import START_NS
+from tests.support.known_issues import check_precondition, mark_known_issue
+from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser
+from tests.support.sector_cluster import START_NS
 
 
 def count_alarm_frames(event):

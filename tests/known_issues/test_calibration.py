@@ -1,15 +1,15 @@
 """Corrections of poles whose survey is right, and wrong surveys that stay uncorrected."""
 
-from tests.fusion.test_distorted_poles import DistortedSite, check_exclusion
-from tests.fusion.test_invented_corrections import create_side_by_side_site
-from tests.fusion.test_second_faults import check_move_after_correction
-from tests.fusion.test_shared_road_users import (
+from tests.support.fusion.distorted_poles import DistortedSite, check_exclusion
+from tests.support.fusion.invented_corrections import create_side_by_side_site
+from tests.support.fusion.second_faults import check_move_after_correction
+from tests.support.fusion.shared_road_users import (
     DURATION_S,
     StreetSite,
     create_occluded_site,
     generate_street,
 )
-from tests.known_issues.marks import mark_known_issue
+from tests.support.known_issues import mark_known_issue
 
 
 @mark_known_issue("a shift across the lanes needs 24 shared vehicles within a minute")

@@ -4,10 +4,10 @@ import itertools
 
 from benchmarks.loaded_failover import play_failover
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
-from tests.known_issues.marks import mark_known_issue
-from tests.sector.cluster import start_cluster
-from tests.sector.shared_workers import SharedWorkers
-from tests.sector.test_ownership import run_overload
+from tests.support.known_issues import mark_known_issue
+from tests.support.sector.ownership import run_overload
+from tests.support.sector.shared_workers import SharedWorkers
+from tests.support.sector_cluster import start_cluster
 
 
 def list_late_frames(workers, frames):

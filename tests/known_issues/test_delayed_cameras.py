@@ -2,13 +2,13 @@
 
 import pytest
 
-from tests.known_issues.marks import mark_known_issue
-from tests.pole.test_sensor_pairs import (
+from tests.support.known_issues import mark_known_issue
+from tests.support.pole.sensor_pairs import (
     count_errors_of_adjacent_pedestrians,
     count_errors_of_central_cars,
     count_errors_of_two_cameras,
 )
-from tests.pole.test_sensors import assert_correct
+from tests.support.pole.sensors import assert_correct
 
 
 @mark_known_issue("fusion has one track for all cameras of a pole")

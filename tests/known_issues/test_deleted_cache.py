@@ -4,10 +4,10 @@ import contextlib
 import shutil
 import time
 
-from polefuse.server.admin.cluster_client import ClusterError
-from tests.known_issues.marks import mark_known_issue
-from tests.server.test_configuration_rounds import MEMBERS, ReliableCluster
-from tests.server.test_forgotten_votes import FIRST, decide_change
+from polefuse.admin.cluster_client import ClusterError
+from tests.support.known_issues import mark_known_issue
+from tests.support.server.configuration_rounds import MEMBERS, ReliableCluster
+from tests.support.server.forgotten_votes import FIRST, decide_change
 
 
 @mark_known_issue("an intact vote file counts only beside its copy in the cache directory")

@@ -3,9 +3,9 @@
 import pytest
 
 from polefuse.simulation.schedules.__main__ import check_seed
-from tests.known_issues.marks import mark_known_issue
-from tests.replication.test_recovery import run_cluster
-from tests.replication.test_site_changes import build_cluster_that_forgets_an_epoch
+from tests.support.known_issues import mark_known_issue
+from tests.support.replication.recovery import run_cluster
+from tests.support.replication.site_changes import build_cluster_that_forgets_an_epoch
 
 
 @mark_known_issue("a member that knows the forgotten epoch drops the plans of the other two")

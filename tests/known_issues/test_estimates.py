@@ -4,9 +4,9 @@ import pytest
 
 from polefuse.codec.bundle import load_bundle
 from polefuse.training.quality import measure_rate_quality
-from tests.codec.test_codec import record_both_worlds
-from tests.fusion.test_calibration import estimate_visibilities, measure_surface_share_errors
-from tests.known_issues.marks import mark_known_issue
+from tests.support.codec.recorded_tokens import record_both_worlds
+from tests.support.fusion.calibration import estimate_visibilities, measure_surface_share_errors
+from tests.support.known_issues import mark_known_issue
 
 
 @mark_known_issue("the variances of the lowest rates are wrong by up to a factor of three")

@@ -1,9 +1,9 @@
 """The replicas learn at different times of the decision that expires a frame."""
 
 from polefuse.constants import MILLISECOND_NS
-from tests.known_issues.marks import mark_known_issue
-from tests.replication.test_final_expiry import RETENTION_FRAMES, list_revived_reads
-from tests.replication.test_recovery import build_cluster
+from tests.support.known_issues import mark_known_issue
+from tests.support.replication.final_expiry import RETENTION_FRAMES, list_revived_reads
+from tests.support.replication.recovery import build_cluster
 
 
 @mark_known_issue("a replica serves the oldest frame until it learns the decision that expires it")

@@ -2,8 +2,8 @@
 
 from polefuse.config.access import derive_pole_keys
 from polefuse.config.site_directory import write_site_directory
-from tests.config.sites import build_nodes, build_test_site
-from tests.known_issues.marks import mark_known_issue
+from tests.support.known_issues import mark_known_issue
+from tests.support.sites import build_nodes, build_test_site
 
 
 @mark_known_issue("every node holds the root key")

@@ -5,10 +5,10 @@ import threading
 
 import pytest
 
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import WriteVotes
-from tests.known_issues.marks import mark_known_issue
-from tests.server.test_disk_queue import RealDisk, build_vote
+from polefuse.storage.executor import Storage
+from polefuse.storage.requests import WriteVotes
+from tests.support.known_issues import mark_known_issue
+from tests.support.server.disk_queue import RealDisk, build_vote
 
 
 @mark_known_issue("the event loop stores the host record after each direct write")

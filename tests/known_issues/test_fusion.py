@@ -7,23 +7,23 @@ from benchmarks.pole_calibration import record_health
 from polefuse.constants import BUS, CAR, PEDESTRIAN
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
-from tests.fusion.detection_site import Case, DetectionSite, draw_case
-from tests.fusion.signal_traffic import RoadUser
-from tests.fusion.test_ambiguous_detections import (
+from tests.support.fusion.ambiguous_detections import (
     count_objects_from_disjoint_views,
     create_adjacent_pair_site,
     create_path,
     measure_merged_share,
 )
-from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
-from tests.fusion.test_detection_sweep import (
+from tests.support.fusion.calibration import fuse_batches, simulate_world, survey_wrongly
+from tests.support.fusion.detection_site import Case, DetectionSite, draw_case
+from tests.support.fusion.detection_sweep import (
     ERROR_LIMITS,
     DisagreeingSite,
     check_site,
     measure_bus_size,
 )
-from tests.known_issues.marks import mark_known_issue
-from tests.simulation.test_virtual_run import compute_report
+from tests.support.fusion.signal_traffic import RoadUser
+from tests.support.known_issues import mark_known_issue
+from tests.support.simulation.virtual_run import compute_report
 
 MAX_ACCURACY_LOSS = 5
 

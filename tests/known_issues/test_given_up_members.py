@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.config.site import Replica
-from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_histories import NAMES
-from tests.server.test_lost_changes import create_copies, install_copies
-from tests.server.test_merged_revocations import stop_node
+from tests.support.known_issues import check_precondition, mark_known_issue
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
+from tests.support.server.histories import NAMES
+from tests.support.server.lost_changes import create_copies, install_copies
+from tests.support.server.merged_revocations import stop_node
 
 
 @pytest.mark.processes

@@ -1,7 +1,7 @@
 """A hard start between the images of slow cameras."""
 
-from tests.fusion.test_starting_vehicles import check_starts
-from tests.known_issues.marks import mark_known_issue
+from tests.support.fusion.starting_vehicles import check_starts
+from tests.support.known_issues import mark_known_issue
 
 
 @mark_known_issue("the speed of a starting car lags by two images")

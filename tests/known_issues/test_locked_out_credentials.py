@@ -2,12 +2,12 @@
 
 import pytest
 
-from polefuse.server.admin.administrator import Administrator
-from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.server import test_restored_credentials
-from tests.server.test_forgotten_poles import add_pole
-from tests.server.test_lost_changes import create_copies
-from tests.server.test_restored_credentials import (
+from polefuse.admin.administrator import Administrator
+from tests.support.known_issues import check_precondition, mark_known_issue
+from tests.support.server import restored_credentials
+from tests.support.server.forgotten_poles import add_pole
+from tests.support.server.lost_changes import create_copies
+from tests.support.server.restored_credentials import (
     fetch_valid_keys,
     restore_copies,
     rotate_before_a_volume_returns,
@@ -15,7 +15,7 @@ from tests.server.test_restored_credentials import (
 )
 
 pytestmark = pytest.mark.processes
-cluster = test_restored_credentials.cluster
+cluster = restored_credentials.cluster
 
 
 @mark_known_issue("one pole with a key_salt makes its intersection count as added since init")

@@ -1,9 +1,9 @@
 """Reads from a replica that reaches no peer."""
 
 from polefuse.replication.interface import ReadStatus
-from tests.known_issues.marks import mark_known_issue
-from tests.replication.test_final_expiry import list_statuses_after_restart
-from tests.replication.test_retention import check_lone_replica_reads, install_host_clocks
+from tests.support.known_issues import mark_known_issue
+from tests.support.replication.final_expiry import list_statuses_after_restart
+from tests.support.replication.retention import check_lone_replica_reads, install_host_clocks
 
 
 @mark_known_issue("after a reboot without NTP, peers or poles, nothing limits the downtime")

@@ -1,7 +1,7 @@
 """Collisions that one poor sensor alone sees."""
 
-from tests.fusion.test_collision_alarms import has_alarm_for_noisy_head_on_collision
-from tests.known_issues.marks import mark_known_issue
+from tests.support.fusion.collision_alarms import has_alarm_for_noisy_head_on_collision
+from tests.support.known_issues import mark_known_issue
 
 
 @mark_known_issue("the sampled probability of the collision stays too low to start an alarm")

@@ -3,8 +3,8 @@
 import pytest
 
 from polefuse.pole.encoder import NoView
-from tests.known_issues.marks import mark_known_issue
-from tests.pole.test_sensor_pairs import encode_beside_radar
+from tests.support.known_issues import mark_known_issue
+from tests.support.pole.sensor_pairs import encode_beside_radar
 
 
 @mark_known_issue("_is_count accepts only a number or a flat map of numbers")

@@ -4,9 +4,13 @@ import numpy as np
 
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.simulation.scenario_file import parse_scenario
-from tests.fusion.scenes import BUNDLE, simulate_sector
-from tests.fusion.test_sector_fusion import SETTINGS, check_object_ids_after_takeovers, fuse_batches
-from tests.known_issues.marks import mark_known_issue
+from tests.support.fusion.scenes import BUNDLE, simulate_sector
+from tests.support.fusion.sector_fusion import (
+    SETTINGS,
+    check_object_ids_after_takeovers,
+    fuse_batches,
+)
+from tests.support.known_issues import mark_known_issue
 
 
 @mark_known_issue("seed_slots takes an ID that leads the counter by under 2**24 for a recent one")

@@ -1,8 +1,8 @@
 """The reason that is saved for frames that no replica proposed in time."""
 
 from polefuse.results.tables import AbstainReason
-from tests.known_issues.marks import mark_known_issue
-from tests.sector.test_shedding import pause_two_nodes
+from tests.support.known_issues import mark_known_issue
+from tests.support.sector.shedding import pause_two_nodes
 
 
 @mark_known_issue("a worker cannot tell a short pause from a wait for CPU time")

@@ -2,21 +2,21 @@
 
 import pytest
 
-from tests.fusion import test_parallel_streets as parallel_streets
-from tests.fusion.test_parallel_crosswalks import create_crosswalk_site
-from tests.known_issues.marks import mark_known_issue
+from tests.support.fusion.parallel_crosswalks import create_crosswalk_site
+from tests.support.fusion.parallel_streets import check_wrong_survey_beside_a_parallel_street
+from tests.support.known_issues import mark_known_issue
 
 
 @mark_known_issue("calibration turns a correct pole that shares no road users with any other")
 @pytest.mark.parametrize("seed", [198, 208])
 def test_correct_pole_of_a_parallel_street_is_not_turned_at_startup(seed):
-    parallel_streets.test_wrong_survey_neither_turns_nor_excludes_a_pole_of_a_parallel_street(seed)
+    check_wrong_survey_beside_a_parallel_street(seed)
 
 
 @mark_known_issue("pedestrians of two streets support a correction", is_deterministic=False)
 @pytest.mark.parametrize("seed", [194, 215])
 def test_chance_matches_of_pedestrians_move_no_pole_of_a_parallel_street(seed):
-    parallel_streets.test_wrong_survey_neither_turns_nor_excludes_a_pole_of_a_parallel_street(seed)
+    check_wrong_survey_beside_a_parallel_street(seed)
 
 
 @mark_known_issue("two groups of pedestrians match under a shift", is_deterministic=False)

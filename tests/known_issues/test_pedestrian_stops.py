@@ -1,7 +1,7 @@
 """A car that brakes steadily for a standing pedestrian, and is never a hazard."""
 
-from tests.fusion.test_pedestrian_stops import count_alarms
-from tests.known_issues.marks import mark_known_issue
+from tests.support.fusion.pedestrian_stops import count_alarms
+from tests.support.known_issues import mark_known_issue
 
 
 @mark_known_issue("an alarm starts although the time to collision stays at 1.79 s or more")

@@ -1,8 +1,8 @@
 """Standing road users whose class differs between the camera and the radar of one pole."""
 
 from polefuse.constants import CAR, CYCLIST
-from tests.fusion.test_radar_labels import EditedDetectionSite
-from tests.known_issues.marks import check_precondition, mark_known_issue
+from tests.support.fusion.radar_labels import EditedDetectionSite
+from tests.support.known_issues import check_precondition, mark_known_issue
 
 
 def count_burst_errors(box_count):

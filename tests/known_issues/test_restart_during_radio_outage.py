@@ -1,8 +1,8 @@
 """A restarted replica that owns its sector before it has received a calibration snapshot."""
 
-from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.sector.cluster import RADIO_DELAY_NS, start_cluster
-from tests.sector.test_calibration_handover import TURNED_POLE, turn_surveyed_pole
+from tests.support.known_issues import check_precondition, mark_known_issue
+from tests.support.sector.calibration_handover import TURNED_POLE, turn_surveyed_pole
+from tests.support.sector_cluster import RADIO_DELAY_NS, start_cluster
 
 
 @mark_known_issue("starved owners pass the sector on before the next calibration snapshot is due")

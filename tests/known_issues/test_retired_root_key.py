@@ -1,10 +1,10 @@
 """Keys that were retired after the backups and the site directory of a restore."""
 
 from polefuse.config.configuration import SharedConfiguration
-from tests.known_issues.marks import mark_known_issue
-from tests.server.test_access_forks import change_access
-from tests.server.test_given_up_lines import restore_configuration
-from tests.server.test_merged_revocations import start_store
+from tests.support.known_issues import mark_known_issue
+from tests.support.server.access_forks import change_access
+from tests.support.server.given_up_lines import restore_configuration
+from tests.support.server.merged_revocations import start_store
 
 
 @mark_known_issue("merged revocations name tokens and key generations, but no root keys")

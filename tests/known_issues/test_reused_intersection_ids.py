@@ -4,12 +4,12 @@ import shutil
 
 import pytest
 
-from polefuse.server.admin.administrator import Administrator
-from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.server.cluster import Cluster, wait_until
-from tests.server.test_given_up_epochs import write_intersection_table
-from tests.server.test_histories import NAMES, restart_nodes
-from tests.server.test_lost_changes import create_copies, install_copies
+from polefuse.admin.administrator import Administrator
+from tests.support.known_issues import check_precondition, mark_known_issue
+from tests.support.process_cluster import Cluster, wait_until
+from tests.support.server.given_up_epochs import write_intersection_table
+from tests.support.server.histories import NAMES, restart_nodes
+from tests.support.server.lost_changes import create_copies, install_copies
 
 
 def add_intersection(cluster, name, offset_deg):

@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 
-from tests.known_issues.marks import mark_known_issue
-from tests.server.cluster import Cluster, wait_until
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
+from tests.support.known_issues import mark_known_issue
+from tests.support.process_cluster import Cluster, wait_until
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
 
 pytestmark = pytest.mark.processes
 

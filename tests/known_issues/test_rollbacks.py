@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 
-from tests.known_issues.marks import mark_known_issue
-from tests.server.cluster import Cluster
-from tests.server.test_histories import NAMES, restart_nodes
+from tests.support.known_issues import mark_known_issue
+from tests.support.process_cluster import Cluster
+from tests.support.server.histories import NAMES, restart_nodes
 
 pytestmark = pytest.mark.processes
 

@@ -11,11 +11,11 @@ from polefuse.simulation.schedules.compound_accidents import (
 )
 from polefuse.simulation.schedules.schedule import FaultKind
 from polefuse.simulation.schedules.trace import get_frame
-from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.replication.scripted_schedules import build_fault
-from tests.replication.test_recovery import build_cluster, read_frame
-from tests.sector.cluster import start_cluster
-from tests.sector.test_snapshots import restart_nodes, roll_back_nodes
+from tests.support.known_issues import check_precondition, mark_known_issue
+from tests.support.replication.recovery import build_cluster, read_frame
+from tests.support.replication.scripted_schedules import build_fault
+from tests.support.sector.snapshots import restart_nodes, roll_back_nodes
+from tests.support.sector_cluster import start_cluster
 
 NODES = (0, 1, 2)
 

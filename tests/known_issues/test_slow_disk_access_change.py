@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.server.cluster import Cluster
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
+from tests.support.known_issues import check_precondition, mark_known_issue
+from tests.support.process_cluster import Cluster
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
 
 FSYNC_DELAY_S = 3
 # While DATA.slow exists, each fsync of the node's supervisor takes FSYNC_DELAY_S longer.

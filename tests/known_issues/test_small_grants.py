@@ -5,11 +5,11 @@ import pytest
 
 from polefuse.constants import SECOND_NS
 from polefuse.results.packing import unpack_outcome
-from tests.known_issues.marks import mark_known_issue
-from tests.pole.detectors import Detector, DetectorCluster, RoadUser, list_pedestrians
-from tests.pole.test_omissions import list_missed_users
-from tests.pole.test_small_grants import list_cars
-from tests.sector.cluster import START_NS
+from tests.support.known_issues import mark_known_issue
+from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser, list_pedestrians
+from tests.support.pole.omissions import list_missed_users
+from tests.support.pole.small_grants import list_cars
+from tests.support.sector_cluster import START_NS
 
 
 def list_queues(time_s):

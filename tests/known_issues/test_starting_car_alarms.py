@@ -3,9 +3,9 @@
 import numpy as np
 
 from polefuse.constants import CAR, PEDESTRIAN
-from tests.fusion.detection_site import Case, DetectionSite
-from tests.fusion.signal_traffic import STEP_S, RoadUser
-from tests.known_issues.marks import check_precondition, mark_known_issue
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.signal_traffic import STEP_S, RoadUser
+from tests.support.known_issues import check_precondition, mark_known_issue
 
 CONTACT_S = 5
 

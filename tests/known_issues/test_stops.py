@@ -5,12 +5,12 @@ from dataclasses import replace
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import Schedule
-from tests.known_issues.marks import mark_known_issue
-from tests.replication.scripted_schedules import build_change
-from tests.replication.test_clock_steps import build_restart, build_steps
-from tests.replication.test_recovery import build_cluster
-from tests.sector.cluster import list_fused_poles, start_cluster
-from tests.sector.test_restored_sites import restart_after_blackout
+from tests.support.known_issues import mark_known_issue
+from tests.support.replication.clock_steps import build_restart, build_steps
+from tests.support.replication.recovery import build_cluster
+from tests.support.replication.scripted_schedules import build_change
+from tests.support.sector.restored_sites import restart_after_blackout
+from tests.support.sector_cluster import list_fused_poles, start_cluster
 
 
 def is_serving(cluster, time_s):

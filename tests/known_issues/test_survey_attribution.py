@@ -1,7 +1,7 @@
 """A wrong survey of one of the only two poles that share a street's road users."""
 
-from tests.fusion.test_parallel_streets import create_parallel_site
-from tests.known_issues.marks import check_precondition, mark_known_issue
+from tests.support.fusion.parallel_streets import create_parallel_site
+from tests.support.known_issues import check_precondition, mark_known_issue
 
 
 @mark_known_issue("the sightings of two poles do not show which of their surveys is wrong")

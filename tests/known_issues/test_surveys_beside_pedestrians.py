@@ -1,9 +1,9 @@
 """Pedestrians must not prevent the correction of a wrong survey."""
 
 from polefuse.constants import PEDESTRIAN
-from tests.fusion.test_shared_road_users import generate_street
-from tests.fusion.test_surveys_beside_pedestrians import create_misplaced_site
-from tests.known_issues.marks import mark_known_issue
+from tests.support.fusion.shared_road_users import generate_street
+from tests.support.fusion.surveys_beside_pedestrians import create_misplaced_site
+from tests.support.known_issues import mark_known_issue
 
 
 @mark_known_issue("the voted shift ignores both pedestrians of a pair")

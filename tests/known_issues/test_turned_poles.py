@@ -1,7 +1,7 @@
 """Heading errors that stay uncorrected and unreported."""
 
-from tests.fusion.test_sudden_turns import measure_residual_turn
-from tests.known_issues.marks import mark_known_issue
+from tests.support.fusion.sudden_turns import measure_residual_turn
+from tests.support.known_issues import mark_known_issue
 
 
 @mark_known_issue("the cars move too little to tell the turn from their own motion")

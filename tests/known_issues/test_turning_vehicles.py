@@ -3,9 +3,9 @@
 import numpy as np
 
 from polefuse.constants import TRUCK
-from tests.fusion.detection_site import Case, DetectionSite
-from tests.fusion.signal_traffic import STEP_S, RoadUser
-from tests.known_issues.marks import mark_known_issue
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.signal_traffic import STEP_S, RoadUser
+from tests.support.known_issues import mark_known_issue
 
 TURN_END_S = 12
 TURN_RADIUS_M = 10.75

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from polefuse.config.configuration import SharedConfiguration
 from polefuse.config.revisions import seal_revision
-from polefuse.server.configuration_store import StoredConfiguration
-from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.server.test_given_up_lines import restore_configuration
-from tests.server.test_merged_revocations import INSTALLED, start_store
+from polefuse.server.configuration.store import StoredConfiguration
+from tests.support.known_issues import check_precondition, mark_known_issue
+from tests.support.server.given_up_lines import restore_configuration
+from tests.support.server.merged_revocations import INSTALLED, start_store
 
 
 @mark_known_issue("a node records the ended keys only when its access list changes")

@@ -2,9 +2,9 @@
 
 from polefuse.constants import PEDESTRIAN, SECOND_NS
 from polefuse.wire.hello import parse_hello
-from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.planner.test_allocation import assert_higher_priority_than_car
-from tests.sector.cluster import RADIO_DELAY_NS, Cluster, list_fused_poles, start_cluster
+from tests.support.known_issues import check_precondition, mark_known_issue
+from tests.support.planner.allocation import assert_higher_priority_than_car
+from tests.support.sector_cluster import RADIO_DELAY_NS, Cluster, list_fused_poles, start_cluster
 
 
 @mark_known_issue("until its first reply, a pole times its hellos by its own clock")

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from polefuse.constants import CAR
-from tests.fusion.signal_traffic import RoadUser
-from tests.fusion.test_shared_road_users import StreetSite, generate_lane
-from tests.known_issues.marks import check_precondition, mark_known_issue
+from tests.support.fusion.shared_road_users import StreetSite, generate_lane
+from tests.support.fusion.signal_traffic import RoadUser
+from tests.support.known_issues import check_precondition, mark_known_issue
 
 PARKED_M = (-20 + 6j, -13 + 6j, -3 + 6j, 4 + 6j, 20 + 22j, 23 + 22j, -5 + 25j)
 

@@ -5,20 +5,19 @@ from hypothesis import strategies as st
 
 from polefuse.constants import (
     BUS,
-    CAR,
     CYCLIST,
     EVIDENCE_WINDOW_FRAMES,
     FRAME_PERIOD_NS,
 )
 from polefuse.errors import InputError
 from polefuse.planner.candidates import build_candidates, tabulate_decays
-from polefuse.planner.hints import read_level
 from polefuse.planner.parameters import GrantRules, SensorPrior, read_parameters
 from polefuse.planner.sector_planner import POLICY_NAMES
 from polefuse.planner.senders import FLOOR_UPLOAD_COUNT
 from polefuse.planner.value import ACROSS, ALONG, TARGET
 from polefuse.wire.plan import MAX_HINT_BYTES
-from tests.planner.sectors import StaticSector
+from tests.support.planner.allocation import assert_higher_priority_than_car
+from tests.support.planner.sectors import StaticSector
 
 
 @settings(derandomize=True, deadline=None, max_examples=80)
@@ -115,17 +114,6 @@ def test_more_valuable_slots_get_more_bytes(fields):
     limits = sum(sector.plan_next_frame(8000).byte_limits for _ in range(20))
     plain_bytes, valuable_bytes = sector.sum_by_intersection(limits)
     assert valuable_bytes > plain_bytes
-
-
-def assert_higher_priority_than_car(vulnerable_class):
-    levels = []
-    for class_index in (CAR, vulnerable_class):
-        sector = StaticSector(1, "dense")
-        for variance_m2 in np.geomspace(0.15, 0.6, 10):
-            sector.add_slot(0, (0, 0), variance_m2, class_index)
-        hint = sector.plan_next_frame(10_000).hints[0]
-        levels.append(np.array([read_level(hint, position) for position in range(10)]))
-    assert (levels[0] <= levels[1]).all() and (levels[0] < levels[1]).sum() >= 5
 
 
 def test_cyclist_has_a_higher_priority_than_a_car():

@@ -8,11 +8,10 @@ from polefuse.planner.hints import CENTRE_STEP_M, get_hint_headers
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.wire.crypto import LEGACY_BOOT_FLAG, tag_boot_id
 from polefuse.wire.grant import parse_grant
-from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
-from tests.planner.sectors import load_cached_bundle
-from tests.pole.detectors import Detector, DetectorCluster, build_cars
-
-LEGACY_HEADER_BYTES = 18
+from tests.support.fusion.calibration import fuse_batches, simulate_world, survey_wrongly
+from tests.support.planner.centres import LEGACY_HEADER_BYTES
+from tests.support.planner.sectors import load_cached_bundle
+from tests.support.pole.detectors import Detector, DetectorCluster, build_cars
 
 
 @pytest.mark.parametrize("budget_bytes", [2_000, 200_000])

@@ -6,7 +6,7 @@ from polefuse.constants import FRAMES_PER_SECOND, LATEST_CLOSE_NS, MILLISECOND_N
 from polefuse.planner.sector_planner import POLICY_NAMES
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.wire.sizes import compute_upload_wire_bytes
-from tests.planner.sectors import StaticSector, run_replay
+from tests.support.planner.sectors import StaticSector, run_replay
 
 TARGET_CLOSE_NS = 40 * MILLISECOND_NS
 

@@ -6,7 +6,7 @@ from benchmarks.accuracy.trials import summarize_results
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.thinning import exclude_skipping_poles
-from tests.planner.sectors import StaticSector, run_replay
+from tests.support.planner.sectors import StaticSector, run_replay
 
 
 def tabulate_uploads(plan):

@@ -14,7 +14,7 @@ from polefuse.wire.downlink import (
 )
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
-from tests.sector.cluster import (
+from tests.support.sector_cluster import (
     RADIO_DELAY_NS,
     inspect_traffic,
     list_fused_poles,

@@ -15,8 +15,8 @@ from polefuse.errors import InputError
 from polefuse.pole import DetectionEncoder, NoView
 from polefuse.training.quality import transcode_tokens
 from polefuse.wire.view_code import ViewState
-from tests.pole.test_runner import KEY, POLE, MockReplica
-from tests.simulation.commands import COMMAND
+from tests.support.commands import COMMAND
+from tests.support.pole.runner import KEY, POLE, MockReplica
 
 BUNDLE = load_bundle("detections")
 PERSON = {"x_m": 108.03, "y_m": -8.71, "score": np.float32(0.9), "class": "Pedestrian"}

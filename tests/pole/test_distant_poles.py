@@ -10,22 +10,15 @@ from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.hints import CENTRE_STEP_M, get_hint_headers
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.pole import DetectionEncoder
-from polefuse.simulation.scenario_file import parse_scenario
-from polefuse.simulation.world.sector_world import SectorWorld
 from polefuse.wire.crypto import LEGACY_BOOT_FLAG, tag_boot_id
 from polefuse.wire.grant import parse_grant
 from polefuse.wire.long_range import derive_long_range_bundle
-from tests.planner.test_centres import LEGACY_HEADER_BYTES
-from tests.pole.detectors import Detector, DetectorCluster, RoadUser, list_nothing
-from tests.pole.test_omissions import list_missed_users, run_with_distant_pole
-from tests.pole.test_sensors import WAITING_USERS
-from tests.sector.cluster import get_bundle, list_overruns
-
-
-def build_world(distance_m, pole_count=1):
-    world = SectorWorld(parse_scenario({"site": {"intersections": 2}}), 0)
-    world.layout.pole_xy_m[:pole_count] = world.layout.intersection_xy_m[0] + [0, distance_m]
-    return world
+from tests.support.planner.centres import LEGACY_HEADER_BYTES
+from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser, list_nothing
+from tests.support.pole.distant_poles import build_world
+from tests.support.pole.omissions import list_missed_users, run_with_distant_pole
+from tests.support.pole.sensors import WAITING_USERS
+from tests.support.sector_cluster import get_bundle, list_overruns
 
 
 @pytest.mark.parametrize("options", [{}, {"rate_hz": 2, "score": 0.55}])

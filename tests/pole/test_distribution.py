@@ -12,7 +12,7 @@ import pytest
 
 from polefuse.config.pole_file import PoleFile, format_pole_file
 from polefuse.wire.view_code import ViewState
-from tests.pole.test_runner import KEY, POLE, MockReplica
+from tests.support.pole.runner import KEY, POLE, MockReplica
 
 ROOT = Path(__file__).parents[2]
 

@@ -2,22 +2,9 @@
 
 import pytest
 
-from polefuse.simulation.scenario_file import parse_scenario
-from polefuse.simulation.world.sector_world import SectorWorld
-from tests.known_issues.marks import check_precondition
-from tests.pole.detectors import Detector, DetectorCluster, RoadUser, list_nothing
-
-
-def list_missed_users(outcome, users):
-    positions_m = outcome.objects.position_xy_m[outcome.objects.scores >= 0.5] @ [1, 1j]
-    return [user for user in users if not any(abs(positions_m - user.position_m) < 2)]
-
-
-def run_with_distant_pole(distance_m, users, near_users=(), **options):
-    world = SectorWorld(parse_scenario({"site": {"intersections": 2}}), 0)
-    world.layout.pole_xy_m[0] = world.layout.intersection_xy_m[0] + [0, distance_m]
-    detectors = [[Detector(lambda _: users, **options)], *[[Detector(lambda _: near_users)]] * 3]
-    return DetectorCluster(detectors, world=world).run_frames(50)
+from tests.support.known_issues import check_precondition
+from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser, list_nothing
+from tests.support.pole.omissions import list_missed_users, run_with_distant_pole
 
 
 @pytest.mark.parametrize(("distance_m", "position_m"), [(130, 10j), (108, -44j), (190, 55)])

@@ -1,24 +1,17 @@
 """Two sensors of one pole, one of which is delayed or writes invalid lines."""
 
-import json
-import math
-
 import pytest
 
-from polefuse.pole import DetectionEncoder
 from polefuse.pole.encoder import NoView
-from tests.pole.detectors import Detector, DetectorCluster, RoadUser, build_cars
-from tests.pole.test_distant_poles import build_world
-from tests.pole.test_sensors import assert_correct
-from tests.sector.cluster import get_bundle
-
-
-def count_errors_of_two_cameras(rate_hz, delay_s, budget_mbit_s, prompt_rate_hz=10):
-    scene = build_cars(15, 20)
-    delayed = Detector(scene, "wide", rate_hz, delay_s, score=0.93)
-    prompt = Detector(scene, "narrow", prompt_rate_hz, phase_s=0.17)
-    cluster = DetectorCluster([[delayed, prompt]], budget_mbit_s=budget_mbit_s)
-    return cluster.count_errors(scene, 200)
+from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser
+from tests.support.pole.distant_poles import build_world
+from tests.support.pole.sensor_pairs import (
+    count_errors_of_adjacent_pedestrians,
+    count_errors_of_central_cars,
+    count_errors_of_two_cameras,
+    encode_beside_radar,
+)
+from tests.support.pole.sensors import assert_correct
 
 
 @pytest.mark.parametrize("budget_mbit_s", [1.6, 0.03])
@@ -35,28 +28,6 @@ def test_camera_that_lags_by_300_ms_loses_no_car():
     counts = count_errors_of_two_cameras(7, 0.3, 1.6)
     del counts["incomplete"]  # asserted in tests/known_issues/test_delayed_cameras.py
     assert_correct(counts)
-
-
-def list_queued_cars(time_s):
-    """Return four queues, each of which waits for 8 s and then drives 56 m in 8 s."""
-    cars = []
-    for index, direction in enumerate((1, 1j, -1, -1j)):
-        cycle, phase_s = divmod(time_s + 8 * (index % 2), 16)
-        distance_m = 56 * cycle + 28 * (1 - math.cos(max(phase_s - 8, 0) / 8 * math.pi))
-        cars += [
-            RoadUser("car", direction * complex((start_m + distance_m + 70) % 112 - 70, -2))
-            for start_m in (-12, -19, -68, -75)
-        ]
-    return cars
-
-
-def count_errors_of_central_cars(rate_hz, delay_s):
-    def list_central_cars(time_s):
-        return [car for car in list_queued_cars(time_s) if abs(car.position_m) < 11]
-
-    wide = Detector(list_queued_cars, "wide", rate_hz, delay_s)
-    cluster = DetectorCluster([[wide, Detector(list_central_cars, "narrow")]])
-    return cluster.count_errors(list_central_cars, 400)
 
 
 @pytest.mark.parametrize(("rate_hz", "delay_s"), [(2, 0.3), (5, 0.2)])
@@ -84,24 +55,10 @@ def test_road_user_near_a_pole_with_two_cameras_is_published_once(class_name, of
     assert {(item.objects.scores >= 0.5).sum() for item in outcomes} == {1}
 
 
-def count_errors_of_adjacent_pedestrians(delay_s, arrival_s=0.17):
-    users = [RoadUser("pedestrian", -20 - 20j), RoadUser("pedestrian", -21 - 19j)]
-    prompt = Detector(lambda _: users[:1], "wide", 5)
-    delayed = Detector(lambda _: users[1:], "narrow", 5, delay_s, phase_s=arrival_s - delay_s)
-    return DetectorCluster([[prompt, delayed]]).count_errors(lambda _: users, 200)
-
-
 @pytest.mark.parametrize("delay_s", [0.2, 0.3])
 def test_pedestrian_of_a_delayed_camera_is_not_withheld(delay_s):
     counts = count_errors_of_adjacent_pedestrians(delay_s)
     assert counts["missed"] < 0.05 * counts["road_users"], counts
-
-
-def encode_beside_radar(line):
-    encoder = DetectionEncoder(get_bundle("detections"), 0)
-    lines = 2 * [line, {"sensor": "radar", "detections": []}]
-    encoder.read_lines(json.dumps(item).encode() for item in lines)
-    return encoder.encode_frame(0)
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ from polefuse.constants import MILLISECOND_NS
 from polefuse.pole import NoView
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.sector_world import SectorWorld
-from tests.pole.detectors import (
+from tests.support.pole.detectors import (
     Detector,
     DetectorCluster,
     RoadUser,
@@ -16,16 +16,11 @@ from tests.pole.detectors import (
     list_nothing,
     list_pedestrians,
 )
-from tests.sector.cluster import list_overruns
+from tests.support.pole.sensors import WAITING_USERS, assert_correct
+from tests.support.sector_cluster import list_overruns
 
 CARS = build_cars()
 EMPTY_RADAR = Detector(list_nothing, "radar")
-
-
-def assert_correct(counts, max_error_share=0.01):
-    assert counts["road_users"] and not counts["abstains"] + counts["incomplete"], counts
-    assert counts["missed"] + counts["false"] <= max_error_share * counts["road_users"], counts
-    assert not counts["alarms"], counts
 
 
 @pytest.mark.parametrize("pole_count", [1, 4])
@@ -209,14 +204,6 @@ def test_wrong_clock_of_the_pole_displaces_no_object(has_own_clock, skew_ms, is_
         assert counts["incomplete"] == 50
     else:
         assert_correct(counts)
-
-
-WAITING_USERS = [
-    RoadUser("pedestrian", -9 - 9j),
-    RoadUser("pedestrian", 9 + 2j),
-    RoadUser("car", -15 - 2j),
-    RoadUser("cyclist", -30 - 4j),
-]
 
 
 def list_waiting_users(time_s):

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.pole.detectors import Detector, DetectorCluster, RoadUser, build_cars
-from tests.pole.test_sensors import assert_correct
+from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser, build_cars
+from tests.support.pole.sensors import assert_correct
 
 CARS = build_cars()
 NEAR_CARS = [

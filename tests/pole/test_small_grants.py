@@ -10,21 +10,15 @@ from polefuse.pole.selection import TokenSelector
 from polefuse.pole.views import ViewMonitor
 from polefuse.wire.grant import pack_grants, parse_grant
 from polefuse.wire.plan import allocate_plan
-from tests.pole.detectors import Detector, DetectorCluster, RoadUser, build_cars, list_nothing
-from tests.pole.test_omissions import list_missed_users
-from tests.pole.test_sensors import assert_correct
-from tests.sector.cluster import get_bundle, list_overruns
-
-CARS = build_cars()
-WAITING_CARS = [
-    RoadUser("car", complex(x_m, y_m))
-    for x_m in range(-24, 25, 8)
-    for y_m in (-20, -14, -8, 8, 14, 20)
-]
-
-
-def list_cars(time_s):
-    return WAITING_CARS + CARS(time_s)
+from tests.support.pole.detectors import (
+    Detector,
+    DetectorCluster,
+    list_nothing,
+)
+from tests.support.pole.omissions import list_missed_users
+from tests.support.pole.sensors import assert_correct
+from tests.support.pole.small_grants import WAITING_CARS, list_cars
+from tests.support.sector_cluster import get_bundle, list_overruns
 
 
 @pytest.mark.parametrize("has_radar", [False, True])

@@ -8,7 +8,7 @@ from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.labelled_tokens import get_token_object_ids
 from polefuse.simulation.world.sector_world import SectorWorld
 from polefuse.simulation.world.sensors.state import NO_OBJECT
-from tests.sector.cluster import get_bundle
+from tests.support.sector_cluster import get_bundle
 
 
 @pytest.mark.parametrize("frame_stride", [1, 3])

@@ -8,7 +8,7 @@ from polefuse.pole import EncodedFrame, NoView
 from polefuse.pole.images import take_view
 from polefuse.pole.views import ViewMonitor
 from polefuse.wire.view_code import ViewState, decode_view_code
-from tests.sector.cluster import (
+from tests.support.sector_cluster import (
     RADIO_DELAY_NS,
     Cluster,
     get_bundle,

@@ -12,83 +12,23 @@ from polefuse.constants import (
     PLAN_LEAD_FRAMES,
 )
 from polefuse.replication import messages
-from polefuse.replication.epochs import EpochList
+from polefuse.replication.consensus.voters import FENCED_WEIGHT, UNFENCED_WEIGHT
 from polefuse.replication.interface import Instant, Permit
 from polefuse.replication.limits import EPOCH_LEAD_FRAMES, ROUND_TIMEOUT_NS
 from polefuse.replication.replica import Replica
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
+from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.storage.executor import Storage
+from polefuse.storage.requests import (
     EpochsRecord,
     LoadVotes,
     ReadHistory,
     StorageCompletion,
 )
-from polefuse.replication.values import Ballot, Configuration, Epoch, Owner, Span, Value
-from polefuse.replication.voters import FENCED_WEIGHT, UNFENCED_WEIGHT
-from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.storage.values import Ballot, Epoch, Owner, Span, Value
+from tests.support.replication.acceptor import CONFIGURATION, FRAME, IDENTITY, ScriptedGroup
 
-FRAME = 1000
 # The first frame whose plan belongs to an epoch that FRAME decides.
 FIRST_PLANNING_FRAME = FRAME + EPOCH_LEAD_FRAMES - PLAN_HORIZON_FRAMES
-IDENTITY = Owner(0, 77)
-CONFIGURATION = Configuration(1, (1, 2, 0), 250_000, 10**6, b"outage")
-
-
-class ScriptedGroup:
-    """The time starts at the capture of FRAME."""
-
-    def __init__(self, target=CONFIGURATION):
-        self.now_ns = FRAME * FRAME_PERIOD_NS
-        self.replica = Replica(IDENTITY, 0, 0, target, self.now)
-        self.replica.apply_permit(self.now, Permit(history_id=0))
-        self.storage = Storage(MemoryDisk())
-        self.decisions = []
-        self.storage_requests = []
-        self.collect_messages()
-        self.send_message(1, messages.Epochs([Epoch(0, CONFIGURATION)]))
-        self.replica.choose_next_owner(self.now, FRAME, is_starved=True)
-        self.summary = self.collect_messages(messages.Heartbeat)[0].summary
-
-    @property
-    def now(self):
-        return Instant(self.now_ns, self.now_ns)
-
-    def collect_messages(self, message_type=object):
-        sent = []
-        while (effects := self.replica.take_effects()) != type(effects)():
-            sent += [
-                messages.decode_message(item.payload) for item in effects.messages if item.node == 1
-            ]
-            self.decisions += effects.decisions
-            self.storage_requests += effects.storage_requests
-            for completion in self.storage.execute_requests(effects.storage_requests):
-                self.replica.complete_storage(self.now, completion)
-        return [message for message in sent if isinstance(message, message_type)]
-
-    def send_message(self, node, message, reply_type=object):
-        self.replica.receive_message(self.now, node, messages.encode_message(message))
-        return self.collect_messages(reply_type)
-
-    def send_heartbeat(self, node, echoed_incarnation=IDENTITY.incarnation, **fields):
-        summary = replace(
-            self.summary,
-            **{"incarnation": 5, "known_bounds": [0, 1], "highest_frame": FRAME - 5, **fields},
-        )
-        self.send_message(
-            node, messages.Heartbeat(summary, messages.Echo(echoed_incarnation, self.now_ns, 0))
-        )
-
-    def request_vote(self, frame, revision=1):
-        """Return the weight of node 0's vote, 100 ms after the capture of frame."""
-        self.now_ns = (frame + 1) * FRAME_PERIOD_NS
-        accept = messages.Accept(revision, Ballot(0, 1, 5), Span(frame, frame + 1, Value(b"x")))
-        return sum(reply.weight for reply in self.send_message(1, accept, messages.Accepted))
-
-    def announce_value(self, frame, value, later_epochs=()):
-        epochs = EpochList()
-        epochs.merge_epochs([Epoch(0, CONFIGURATION), *later_epochs])
-        spans = [Span(frame, frame + 1, value)]
-        self.send_message(1, messages.Decided(len(epochs.items), epochs.checksum, spans))
 
 
 @pytest.fixture

@@ -3,15 +3,13 @@
 import pytest
 
 from polefuse.constants import SECOND_NS
-from polefuse.replication import copy_detection, proposer
-from polefuse.replication.disk_losses import DiskLosses
-from polefuse.replication.epochs import EpochList
+from polefuse.replication.consensus import proposer
+from polefuse.replication.consensus.proposer import Proposer
 from polefuse.replication.interface import ReadStatus
-from polefuse.replication.proposer import Proposer
+from polefuse.replication.membership.epochs import EpochList
+from polefuse.replication.recovery.disk_losses import DiskLosses
+from polefuse.replication.recovery.witnesses import OutageWitnesses
 from polefuse.replication.replica import Replica
-from polefuse.replication.replica_directory import ReplicaDirectory
-from polefuse.replication.storage import Storage
-from polefuse.replication.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import (
     Accident,
@@ -27,9 +25,12 @@ from polefuse.simulation.schedules.compound_accidents import (
 )
 from polefuse.simulation.schedules.schedule import INITIAL_MEMBERS, FaultKind, Schedule
 from polefuse.simulation.schedules.trace import get_frame
-from tests.replication.planted_faults import PlantedFault
-from tests.replication.scripted_schedules import build_fault
-from tests.replication.test_recovery import read_frame
+from polefuse.storage import copy_detection
+from polefuse.storage.executor import Storage
+from polefuse.storage.replica_directory import ReplicaDirectory
+from tests.support.replication.planted_faults import PlantedFault
+from tests.support.replication.recovery import read_frame
+from tests.support.replication.scripted_schedules import build_fault
 
 SEEDS_PER_KIND = 15
 # tests/known_issues/test_saved_results.py shows these violations.

@@ -3,14 +3,21 @@
 import pytest
 
 from polefuse.constants import SECOND_NS
-from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.interface import Permit, ReadStatus
-from polefuse.replication.retention import ServiceRecord
+from polefuse.replication.history.retention import ServiceRecord
+from polefuse.replication.interface import ReadStatus
 from polefuse.simulation.schedules.checkers import check_agreement
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind
 from polefuse.simulation.schedules.trace import get_frame
-from tests.replication.scripted_schedules import build_fault
-from tests.replication.test_recovery import (
+from polefuse.storage.frame_set import FrameSet
+from tests.support.replication.clock_steps import (
+    ALL_NODES,
+    build_restart,
+    build_steps,
+    install_backup,
+    restore_site,
+    take_backups,
+)
+from tests.support.replication.recovery import (
     DAY_S,
     assert_on_time,
     build_cluster,
@@ -18,17 +25,7 @@ from tests.replication.test_recovery import (
     read_frame,
     run_cluster,
 )
-
-ALL_NODES = (0, 1, 2)
-
-
-def build_steps(at_s, duration_s, step_s, nodes=ALL_NODES):
-    step_ns = round(step_s * SECOND_NS)
-    return [build_fault(at_s, duration_s, FaultKind.SKEW_CLOCK, node, step_ns) for node in nodes]
-
-
-def build_restart(at_s):
-    return [build_fault(at_s, 1, FaultKind.CRASH, node) for node in ALL_NODES]
+from tests.support.replication.scripted_schedules import build_fault
 
 
 @pytest.mark.parametrize("nodes", [(0, 1), ALL_NODES])
@@ -96,27 +93,6 @@ def test_retention_skips_gaps_and_bounds_their_number():
     assert 5001 not in record.frames
     assert len(record.frames.bounds) == 130
     assert 10 not in record.frames
-
-
-def take_backups(cluster, at_s):
-    cluster.environment.run_until(round(at_s * SECOND_NS))
-    return [cluster.disks[node].take_snapshot() for node in ALL_NODES]
-
-
-def install_backup(cluster, at_s, node, backup):
-    """Replace the files of a stopped node, whose machine keeps its host record."""
-    cluster.environment.run_until(round(at_s * SECOND_NS))
-    host_record = cluster.disks[node].read_host_record()
-    cluster.disks[node].restore_snapshot(backup)
-    cluster.disks[node].write_host_record(host_record)
-
-
-def restore_site(cluster, at_s, step_s=0, retiring_nodes=()):
-    cluster.environment.run_until(round(at_s * SECOND_NS))
-    frame = get_frame(cluster.environment.now_ns + step_s * SECOND_NS)
-    permit = Permit(accepts_loss=True, current_frame=frame, retiring_nodes=retiring_nodes)
-    for process in cluster.processes.values():
-        process.deliver_input(process.replica.apply_permit, permit)
 
 
 def test_backups_that_are_installed_in_turn_undo_a_start_with_clocks_ahead():

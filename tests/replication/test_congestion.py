@@ -13,13 +13,13 @@ from polefuse.constants import (
     PLAN_LEAD_FRAMES,
     SECOND_NS,
 )
-from polefuse.replication.worker_load import LoadLevel
+from polefuse.replication.load.worker_load import LoadLevel
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
 from polefuse.simulation.schedules.trace import OUTAGE_OUTCOME, get_capture_ns, get_frame
-from tests.replication.scripted_schedules import build_fault
-from tests.replication.test_recovery import read_frame
+from tests.support.replication.recovery import read_frame
+from tests.support.replication.scripted_schedules import build_fault
 
 
 def run_with_input_costs(cost_ms_by_end_s, faults=(), seed=1):

@@ -3,13 +3,13 @@
 import pytest
 
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
-from polefuse.replication.frame_set import FrameSet
+from polefuse.replication.history.retention import ServiceRecord
 from polefuse.replication.interface import ReadStatus
-from polefuse.replication.retention import ServiceRecord
 from polefuse.simulation.schedules.checkers import check_read_statuses, index_first_deliveries
 from polefuse.simulation.schedules.trace import get_frame
-from tests.replication.test_clock_steps import build_steps
-from tests.replication.test_recovery import build_cluster, read_frame
+from polefuse.storage.frame_set import FrameSet
+from tests.support.replication.clock_steps import build_steps
+from tests.support.replication.recovery import build_cluster, read_frame
 
 RETENTION_FRAMES = 50
 

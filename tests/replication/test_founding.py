@@ -11,13 +11,13 @@ from polefuse.simulation.schedules.checkers import find_violations
 from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
 from polefuse.simulation.schedules.trace import FIRST_FRAME, get_capture_ns
-from tests.replication.scripted_schedules import (
+from tests.support.replication.clock_steps import build_restart
+from tests.support.replication.scripted_schedules import (
     build_bulk_replacement,
     build_change,
     build_fault,
     build_return_of_retired_members,
 )
-from tests.replication.test_clock_steps import build_restart
 
 
 def connect_groups(cluster, *groups):

@@ -5,14 +5,14 @@ import heapq
 import pytest
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
-from polefuse.replication.copy_budget import CopyBudget
+from polefuse.replication.history.copy_budget import CopyBudget
 from polefuse.replication.interface import ReadStatus
-from polefuse.replication.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
 from polefuse.simulation.schedules.checkers import find_violations
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
 from polefuse.simulation.schedules.trace import FIRST_FRAME
-from tests.replication.scripted_schedules import build_fault
+from tests.support.replication.scripted_schedules import build_fault
 
 MEBIBYTE = 1 << 20
 FRAME_BYTES = 8400

@@ -4,14 +4,14 @@ import time
 
 import pytest
 
-from polefuse.replication.file_system import FileTimes, LocalFileSystem
-from polefuse.replication.host_record import HostRecordFile
-from polefuse.replication.limits import MAX_FRAME
-from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import LoadVotes, LossRecord, WriteVotes
 from polefuse.simulation.memory_disk import MemoryDisk
-from tests.replication.test_replica_directory import build_checkpoint
+from polefuse.storage.executor import Storage
+from polefuse.storage.file_system import FileTimes, LocalFileSystem
+from polefuse.storage.host_record import HostRecordFile
+from polefuse.storage.limits import MAX_FRAME
+from polefuse.storage.replica_directory import IDENTITY_FILE_NAME
+from polefuse.storage.requests import LoadVotes, LossRecord, WriteVotes
+from tests.support.replication.replica_directory import build_checkpoint
 
 
 def run_replica(disk, *requests, current_frame=0):

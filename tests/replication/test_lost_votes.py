@@ -3,25 +3,25 @@
 import pytest
 
 from polefuse.constants import SECOND_NS
-from polefuse.replication.history_repair import HistoryCopier
+from polefuse.replication.history.repair import HistoryCopier
 from polefuse.replication.interface import ReadStatus
-from polefuse.replication.membership import MutableMembership
-from polefuse.replication.witnesses import OutageWitnesses
+from polefuse.replication.membership.group_view import MutableMembership
+from polefuse.replication.recovery.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, AccidentKind
 from polefuse.simulation.schedules.checkers import check_agreement, index_first_deliveries
 from polefuse.simulation.schedules.compound_accidents import generate_compound_accident
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
 from polefuse.simulation.schedules.trace import get_frame
-from tests.replication.scripted_schedules import build_change, build_fault
-from tests.replication.test_clock_steps import (
+from tests.support.replication.clock_steps import (
     build_restart,
     install_backup,
     restore_site,
     take_backups,
 )
-from tests.replication.test_recovery import build_cluster, corrupt_outcome, read_frame
-from tests.replication.test_site_changes import accept_losses
+from tests.support.replication.recovery import build_cluster, corrupt_outcome, read_frame
+from tests.support.replication.scripted_schedules import build_change, build_fault
+from tests.support.replication.site_changes import accept_losses
 
 NODES = (0, 1, 2)
 

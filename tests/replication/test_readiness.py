@@ -5,8 +5,8 @@ import pytest
 from polefuse.constants import SECOND_NS
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
-from tests.replication.scripted_schedules import build_change, build_fault
-from tests.replication.test_recovery import build_cluster, get_status_at
+from tests.support.replication.recovery import build_cluster, get_status_at
+from tests.support.replication.scripted_schedules import build_change, build_fault
 
 
 @pytest.mark.parametrize(

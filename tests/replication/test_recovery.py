@@ -6,54 +6,33 @@ from types import FunctionType
 
 import pytest
 
-from polefuse.constants import DEADLINE_NS, SECOND_NS
-from polefuse.replication.framing import DISK_BLOCK_BYTES
+from polefuse.constants import SECOND_NS
 from polefuse.replication.interface import ReadStatus
-from polefuse.replication.vote_log import VOTE_FILE_NAMES
-from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
+from polefuse.simulation.schedules.checkers import index_first_deliveries
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
 from polefuse.simulation.schedules.trace import (
     FIRST_FRAME,
     OUTAGE_OUTCOME,
-    get_capture_ns,
     get_frame,
 )
-from tests.replication.scripted_schedules import QUORUM_WITH_LOST_DISK, build_change, build_fault
-
-DAY_S = 86_400
-
-
-def build_cluster(*faults, **options):
-    return Cluster(Schedule(1, faults, **options))
-
-
-def run_cluster(cluster):
-    trace = cluster.run_schedule()
-    assert find_violations(trace) == {}
-    return trace
-
-
-def get_status_at(cluster, time_s, node):
-    cluster.environment.run_until(round(time_s * SECOND_NS))
-    return cluster.processes[node].get_status()
-
-
-def read_frame(cluster, node, frame):
-    environment = cluster.environment
-    read_count = len(environment.trace.rereads)
-    cluster.processes[node].read_frames(frame, 1)
-    environment.run_until(environment.now_ns + SECOND_NS // 2)
-    rereads = environment.trace.rereads[read_count:]
-    return next(
-        item.answer for item in rereads if (item.node, item.answer.first_frame) == (node, frame)
-    )
-
-
-def list_deliveries(trace, start_s, stop_s):
-    deliveries = index_first_deliveries(trace)
-    frames = range(get_frame(start_s * SECOND_NS), get_frame(stop_s * SECOND_NS))
-    return [deliveries[frame] for frame in frames]
+from polefuse.storage.framing import DISK_BLOCK_BYTES
+from polefuse.storage.vote_log import VOTE_FILE_NAMES
+from tests.support.replication.recovery import (
+    DAY_S,
+    assert_on_time,
+    build_cluster,
+    corrupt_outcome,
+    get_status_at,
+    list_deliveries,
+    read_frame,
+    run_cluster,
+)
+from tests.support.replication.scripted_schedules import (
+    QUORUM_WITH_LOST_DISK,
+    build_change,
+    build_fault,
+)
 
 
 def list_authors(trace, start_s, stop_s):
@@ -64,11 +43,6 @@ def count_blank_frames(trace, start_s, stop_s):
     return sum(
         b"result" not in item.decision.outcome for item in list_deliveries(trace, start_s, stop_s)
     )
-
-
-def assert_on_time(trace, start_s, stop_s):
-    for item in list_deliveries(trace, start_s, stop_s):
-        assert item.time_ns - get_capture_ns(item.decision.frame) <= DEADLINE_NS
 
 
 @pytest.mark.parametrize("disk", list(DiskState))
@@ -191,13 +165,6 @@ def test_scrubber_repairs_corruption_that_nobody_reads():
     assert get_status_at(cluster, 50, 1).corrupt_record_count == 1
     assert any(outcome in data for data in cluster.disks[1].take_snapshot().values())
     run_cluster(cluster)
-
-
-def corrupt_outcome(disk, outcome):
-    snapshot = disk.take_snapshot()
-    disk.restore_snapshot(
-        {name: data.replace(outcome, outcome.swapcase()) for name, data in snapshot.items()}
-    )
 
 
 def test_frame_that_is_corrupt_on_every_disk_is_not_decided_again():

@@ -11,50 +11,33 @@ import pytest
 
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.limits import MAX_FRAME, SEGMENT_FRAMES
-from polefuse.replication.open_directory import ReplacedFilesError
-from polefuse.replication.replica_directory import FILE_HEADER_BYTES, ReplicaLocation
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
+from polefuse.sector.settings import build_sector_settings
+from polefuse.server.disk.data_directory import DataDirectory
+from polefuse.storage.executor import Storage
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.limits import MAX_FRAME, SEGMENT_FRAMES
+from polefuse.storage.open_directory import ReplacedFilesError
+from polefuse.storage.replica_directory import FILE_HEADER_BYTES
+from polefuse.storage.requests import (
     DeleteHistory,
-    EpochsRecord,
     LoadVotes,
     ReadHistory,
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import Configuration, Epoch, HistoryEntry
-from polefuse.server.data_directory import DataDirectory
-from polefuse.server.sector.settings import build_sector_settings
-from tests.archives import extract_archive
+from polefuse.storage.values import HistoryEntry
+from tests.support.archives import extract_archive
+from tests.support.replication.replica_directory import (
+    HISTORY_ID,
+    LOCATION,
+    OTHER_OWNERS,
+    SEGMENT,
+    build_checkpoint,
+    execute_requests,
+    write_replica,
+)
 
 ARCHIVE_PATH = Path(__file__).parents[1] / "compatibility" / "release-0.1.0.tar.xz"
-LOCATION = ReplicaLocation(site=7, sector=1, node=2)
-HISTORY_ID = 99
-SEGMENT = "history-00000000000000"
-OTHER_OWNERS = {
-    "site": (LOCATION._replace(site=8), HISTORY_ID),
-    "sector": (LOCATION._replace(sector=0), HISTORY_ID),
-    "node": (LOCATION._replace(node=0), HISTORY_ID),
-    "history": (LOCATION, HISTORY_ID + 1),
-}
-
-
-def execute_requests(path, *requests, location=LOCATION, **options):
-    storage = Storage(LocalFileSystem(path), location, **options)
-    return storage.execute_requests([LoadVotes(), *requests])
-
-
-def build_checkpoint(history_id=HISTORY_ID):
-    epoch = Epoch(0, Configuration(1, (0, 1, 2), 1, 1, b"outage"), history_id)
-    return WriteVotes([EpochsRecord([epoch])], is_checkpoint=True)
-
-
-def write_replica(path, location=LOCATION, history_id=HISTORY_ID):
-    history = WriteHistory([HistoryEntry(5, 6, path.name.encode())])
-    execute_requests(path, *[build_checkpoint(history_id)] * 2, history, location=location)
-    return path
 
 
 def assert_history_file_is_refused(path, frame, **options):

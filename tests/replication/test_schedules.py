@@ -5,16 +5,16 @@ import pytest
 from typer.testing import CliRunner
 
 from polefuse.constants import SECOND_NS
+from polefuse.replication.consensus.outages import OutageFiller
+from polefuse.replication.consensus.proposer import Proposer
 from polefuse.replication.invariants import InvariantError
-from polefuse.replication.outages import OutageFiller
-from polefuse.replication.proposer import Proposer
 from polefuse.simulation.schedules.__main__ import application, check_seed
 from polefuse.simulation.schedules.checkers import CHECKERS, find_violations
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import Schedule
 from polefuse.simulation.schedules.trace import OUTAGE_OUTCOME, get_frame
-from tests.replication.planted_faults import PLANTED_FAULTS
-from tests.replication.scripted_schedules import LOSSY_NETWORK, build_split_during_change
+from tests.support.replication.planted_faults import PLANTED_FAULTS
+from tests.support.replication.scripted_schedules import LOSSY_NETWORK, build_split_during_change
 
 SEEDS_PER_TEST = 50
 

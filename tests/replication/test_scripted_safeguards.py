@@ -2,14 +2,14 @@
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.interface import Permit
-from polefuse.replication.membership import Membership
+from polefuse.replication.membership.group_view import Membership
+from polefuse.replication.membership.reconfiguration import Reconfigurer
 from polefuse.replication.messages import Heartbeat, decode_message
-from polefuse.replication.reconfiguration import Reconfigurer
 from polefuse.simulation.schedules.checkers import find_violations
 from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule, build_partition
-from tests.replication.planted_faults import PlantedFault
-from tests.replication.scripted_schedules import build_change, build_fault
+from tests.support.replication.planted_faults import PlantedFault
+from tests.support.replication.scripted_schedules import build_change, build_fault
 
 
 class ReplayingCluster(Cluster):

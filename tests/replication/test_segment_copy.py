@@ -6,14 +6,17 @@ from random import Random
 import pytest
 
 from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
-from polefuse.replication.history_files import HistoryFiles
+from polefuse.replication.history.segment_copier import SegmentCopier
 from polefuse.replication.interface import ReadStatus
-from polefuse.replication.limits import SEGMENT_FRAMES
-from polefuse.replication.replica_directory import ReplicaDirectory, ReplicaLocation
-from polefuse.replication.segment_copier import SegmentCopier
-from polefuse.replication.segment_staging import read_batch, stage_segment
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
+from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
+from polefuse.simulation.schedules.schedule import INITIAL_MEMBERS, DiskState, FaultKind, Schedule
+from polefuse.simulation.schedules.trace import OUTAGE_OUTCOME
+from polefuse.storage.executor import Storage
+from polefuse.storage.history_files import HistoryFiles
+from polefuse.storage.limits import SEGMENT_FRAMES
+from polefuse.storage.replica_directory import ReplicaDirectory, ReplicaLocation
+from polefuse.storage.requests import (
     EpochsRecord,
     FetchSegment,
     InstallSegment,
@@ -25,22 +28,14 @@ from polefuse.replication.storage_requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import Configuration, Epoch, HistoryEntry
-from polefuse.simulation.memory_disk import MemoryDisk
-from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
-from polefuse.simulation.schedules.schedule import INITIAL_MEMBERS, DiskState, FaultKind, Schedule
-from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME
-from tests.replication.scripted_schedules import build_fault
+from polefuse.storage.segment_staging import read_batch, stage_segment
+from polefuse.storage.values import Configuration, Epoch, HistoryEntry
+from tests.support.replication.scripted_schedules import build_fault
+from tests.support.replication.segment_copy import START, STOP, build_entries, corrupt_frame
 
-STOP = FIRST_FRAME - FIRST_FRAME % SEGMENT_FRAMES  # of the history before each simulation
-START = STOP - 4 * SEGMENT_FRAMES
 MONTH_FRAMES = 30 * 86_400 * FRAMES_PER_SECOND
 MONTH_START = STOP - (MONTH_FRAMES // SEGMENT_FRAMES + 1) * SEGMENT_FRAMES
 REQUEST = FetchSegment("a", START, STOP, (0, 1))
-
-
-def build_entries(start, stop):
-    return [HistoryEntry(frame, frame + 1, b"[frame %d]" % frame) for frame in range(start, stop)]
 
 
 ENTRIES = [
@@ -77,12 +72,6 @@ def copy_synced_files(disk):
     copy = MemoryDisk()
     copy.roll_back_volume(disk.take_snapshot())
     return copy
-
-
-def corrupt_frame(disk, frame):
-    old, new = b"[frame %d]" % frame, b"[FRAME %d]" % frame
-    name = f"history-{frame - frame % SEGMENT_FRAMES:014d}.data"
-    disk.overwrite(name, disk.read(name, 0, 1 << 20).index(old), new)
 
 
 class RebuildCluster(Cluster):

@@ -4,11 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
-from polefuse.replication.epochs import EpochList
-from polefuse.replication.interface import Permit, ReadStatus
+from polefuse.replication.interface import ReadStatus
 from polefuse.replication.limits import EPOCH_HORIZON_FRAMES
-from polefuse.replication.values import Configuration, Epoch
-from polefuse.replication.witnesses import OutageWitnesses
+from polefuse.replication.membership.epochs import EpochList
+from polefuse.replication.recovery.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.checkers import (
     check_agreement,
     find_violations,
@@ -16,15 +15,15 @@ from polefuse.simulation.schedules.checkers import (
 )
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind
 from polefuse.simulation.schedules.trace import FIRST_FRAME, get_frame
-from tests.replication.scripted_schedules import build_change, build_fault
-from tests.replication.test_clock_steps import build_restart
-from tests.replication.test_recovery import (
-    build_cluster,
-    get_status_at,
-    read_frame,
-    run_cluster,
+from polefuse.storage.values import Configuration, Epoch
+from tests.support.replication.clock_steps import build_restart
+from tests.support.replication.recovery import build_cluster, get_status_at, read_frame, run_cluster
+from tests.support.replication.scripted_schedules import build_change, build_fault
+from tests.support.replication.site_changes import (
+    accept_losses,
+    build_cluster_that_forgets_an_epoch,
 )
-from tests.simulation.test_virtual_run import compute_report
+from tests.support.simulation.virtual_run import compute_report
 
 
 def is_serving(cluster, time_s):
@@ -36,12 +35,6 @@ def is_serving(cluster, time_s):
         frame in deliveries and deliveries[frame].decision.outcome.startswith(b"<result")
         for frame in range(stop - FRAMES_PER_SECOND, stop)
     )
-
-
-def accept_losses(cluster):
-    cluster.environment.trace.restored_ns = cluster.environment.now_ns
-    for process in cluster.processes.values():
-        process.deliver_input(process.replica.apply_permit, Permit(accepts_loss=True))
 
 
 def build_epochs(*first_frames, expiry_frame=0):
@@ -115,16 +108,6 @@ def test_change_of_members_waits_for_all_of_them():
     cluster = build_cluster(fault, changes=(build_change(4, (0, 1, 3)),))
     assert get_status_at(cluster, 10, 0).revision == 1
     run_cluster(cluster)
-
-
-def build_cluster_that_forgets_an_epoch():
-    return build_cluster(
-        build_fault(2, 7, FaultKind.ISOLATE, 2),
-        build_fault(9, 0.1, FaultKind.CRASH, 1, disk=DiskState.EMPTY),
-        build_fault(9, 3, FaultKind.ISOLATE, 0),
-        changes=(build_change(4, (0, 1, 2)),),
-        is_single_fault=False,
-    )
 
 
 def test_forgotten_epoch_applies_only_after_the_grants_of_the_previous_one_have_ended():

@@ -6,7 +6,7 @@ from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.simulation.schedules.checkers import find_violations
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
-from tests.replication.scripted_schedules import build_change, build_fault
+from tests.support.replication.scripted_schedules import build_change, build_fault
 
 
 @pytest.mark.parametrize("write_delay_ms", [350, 600, 1500])

@@ -10,14 +10,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from polefuse.errors import InputError
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.framing import DISK_BLOCK_BYTES, RECORD_HEADER_BYTES, RecordFormat
-from polefuse.replication.history_files import HistoryFiles
-from polefuse.replication.limits import SEGMENT_FRAMES
-from polefuse.replication.replica_directory import FILE_HEADER_BYTES, ReplicaDirectory
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
+from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.storage.executor import Storage
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.framing import DISK_BLOCK_BYTES, RECORD_HEADER_BYTES, RecordFormat
+from polefuse.storage.history_files import HistoryFiles
+from polefuse.storage.limits import SEGMENT_FRAMES
+from polefuse.storage.replica_directory import FILE_HEADER_BYTES, ReplicaDirectory
+from polefuse.storage.requests import (
     DeleteHistory,
     LoadVotes,
     ReadHistory,
@@ -25,10 +26,18 @@ from polefuse.replication.storage_requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import LOST_OUTCOME, HistoryEntry
-from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.storage.values import LOST_OUTCOME, HistoryEntry
+from tests.support.replication import storage as storage_support
+from tests.support.replication.storage import (
+    FRAME,
+    build_entries,
+    execute_request,
+    open_storage,
+    read_entries,
+)
 
-FRAME = 4_400_000 * SEGMENT_FRAMES
+file_system = storage_support.file_system
+
 seeded = settings(derandomize=True, deadline=None, max_examples=100)
 
 
@@ -43,32 +52,8 @@ class FailingSyncDisk(MemoryDisk):
         super().sync(name)
 
 
-@pytest.fixture(params=["local", "memory"])
-def file_system(request, tmp_path):
-    return LocalFileSystem(tmp_path / "sector") if request.param == "local" else MemoryDisk()
-
-
-def execute_request(storage, request):
-    return storage.execute_requests([request])[0]
-
-
-def open_storage(file_system):
-    storage = Storage(file_system)
-    records = execute_request(storage, LoadVotes()).records
-    assert execute_request(storage, WriteVotes(records, is_checkpoint=True)).error is None
-    return storage
-
-
 def load_records(file_system):
     return execute_request(Storage(file_system), LoadVotes()).records
-
-
-def build_entries(start, stop, padding=b""):
-    return [HistoryEntry(frame, frame + 1, b"%d" % frame + padding) for frame in range(start, stop)]
-
-
-def read_entries(storage, start, stop):
-    return execute_request(storage, ReadHistory(0, start, stop)).entries
 
 
 def count_bytes(file_system):

@@ -5,9 +5,10 @@ import os
 
 import pytest
 
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
+from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.storage.executor import Storage
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.requests import (
     LoadVotes,
     ReadHistory,
     ScrubHistory,
@@ -15,8 +16,7 @@ from polefuse.replication.storage_requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.simulation.memory_disk import MemoryDisk
-from tests.replication.test_storage import (
+from tests.support.replication.storage import (
     FRAME,
     build_entries,
     execute_request,

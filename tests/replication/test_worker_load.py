@@ -1,7 +1,7 @@
 import pytest
 
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
-from polefuse.replication.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
 
 
 class LoadDriver:

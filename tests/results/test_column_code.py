@@ -8,7 +8,7 @@ from polefuse.results.column_code import describe_fields, encode_tables
 from polefuse.results.packing import pack_outcome
 from polefuse.results.row_types import ROW_DTYPES, OutcomeRows
 from polefuse.results.rows import decode_rows, encode_rows
-from tests.results.outcomes import build_outcome
+from tests.support.outcomes import build_outcome
 
 
 def assert_round_trip(tables):

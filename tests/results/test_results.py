@@ -13,7 +13,7 @@ from polefuse.results.row_records import parse_record
 from polefuse.results.row_stream import render_record, split_outcome
 from polefuse.results.schema import parse_result
 from polefuse.results.tables import AbstainReason
-from tests.results.outcomes import build_outcome
+from tests.support.outcomes import build_outcome
 
 FRAME = 17_993_000_001
 outcomes = st.builds(

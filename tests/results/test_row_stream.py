@@ -12,7 +12,7 @@ from polefuse.results.row_stream import render_record, split_outcome
 from polefuse.results.row_types import ROW_DTYPES
 from polefuse.results.schema import parse_result
 from polefuse.results.tables import AbstainReason
-from tests.results.outcomes import build_outcome
+from tests.support.outcomes import build_outcome
 
 FRAME = 17_993_760_123
 

@@ -5,8 +5,8 @@ import math
 import pytest
 
 from polefuse.constants import SECOND_NS
-from tests.pole.detectors import Detector, DetectorCluster, RoadUser
-from tests.sector.cluster import START_NS
+from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser
+from tests.support.sector_cluster import START_NS
 
 
 @pytest.mark.parametrize("is_added", [False, True])

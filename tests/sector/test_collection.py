@@ -4,13 +4,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from polefuse.server.sector.collection import FrameCollection
-from polefuse.server.sector.frame_plan import FramePlan
+from polefuse.sector.collection import FrameCollection
+from polefuse.sector.frame_plan import FramePlan
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.reassembly import pack_log_entry
 from polefuse.wire.sizes import PROTECTION_NONE, PROTECTION_REPEAT
 from polefuse.wire.upload import list_uploads
-from tests.wire.test_bodies import NO_NAMED_TOKENS, pack_bodies
+from tests.support.wire.bodies import NO_NAMED_TOKENS, pack_bodies
 
 PLAN = allocate_plan(1)
 PLAN.byte_limits[:], PLAN.wildcard_counts[:], PLAN.wildcard_rates[:] = 6000, 10, 256

@@ -3,10 +3,10 @@
 import pytest
 
 from polefuse.results.packing import pack_abstain, unpack_outcome
-from polefuse.server.sector.centres import find_centre_period
-from polefuse.server.sector.settings import SectorSettings
-from tests.client.test_replay import ScriptedDriver
-from tests.sector.cluster import start_cluster
+from polefuse.sector.centres import find_centre_period
+from polefuse.sector.settings import SectorSettings
+from tests.support.client.replay import ScriptedDriver
+from tests.support.sector_cluster import start_cluster
 
 
 def build_empty_epoch():

@@ -6,9 +6,9 @@ import itertools
 import pytest
 
 from polefuse.results.rendering import render_results
-from tests.client.test_removed_intersections import replay_until_removal
-from tests.client.test_replay import RESULTS, open_site
-from tests.sector.cluster import Cluster, list_overruns, start_cluster
+from tests.support.client.removed_intersections import replay_until_removal
+from tests.support.client.replay import RESULTS, open_site
+from tests.support.sector_cluster import Cluster, list_overruns, start_cluster
 
 
 def isolate_node(cluster, node):

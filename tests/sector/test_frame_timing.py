@@ -4,14 +4,16 @@ import numpy as np
 import pytest
 
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
-from polefuse.server.sector.replica import SectorReplica
-from tests.sector.cluster import RADIO_DELAY_NS, Cluster, list_fused_poles, start_cluster
-from tests.sector.shared_workers import SharedWorkers
-from tests.sector.test_ownership import assert_fresh_results
+from polefuse.sector.replica import SectorReplica
+from tests.support.sector.ownership import assert_fresh_results
+from tests.support.sector.shared_workers import SharedWorkers
+from tests.support.sector_cluster import RADIO_DELAY_NS, Cluster, list_fused_poles, start_cluster
 
 
 def start_distant_cluster(monkeypatch, round_trip_ms):
-    monkeypatch.setattr("tests.sector.cluster.PEER_DELAY_NS", round_trip_ms * MILLISECOND_NS // 2)
+    monkeypatch.setattr(
+        "tests.support.sector_cluster.PEER_DELAY_NS", round_trip_ms * MILLISECOND_NS // 2
+    )
     cluster = start_cluster()
     cluster.run_frames(20)
     cluster.latencies_ns.clear()

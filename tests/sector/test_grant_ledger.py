@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
-from polefuse.server.sector.frame_plan import GrantSet, encode_plan_part
-from polefuse.server.sector.grant_ledger import GrantLedger, select_window_rows
-from tests.sector.cluster import Cluster
+from polefuse.sector.frame_plan import GrantSet, encode_plan_part
+from polefuse.sector.grant_ledger import GrantLedger, select_window_rows
+from tests.support.sector_cluster import Cluster
 
 
 def play_proposers(settings, known_probability, unknown_is_empty=False):

@@ -8,10 +8,13 @@ from polefuse.simulation.pole_addresses import pack_uplink
 from polefuse.wire.downlink import GRANT_TYPE
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
-from tests.sector.cluster import RADIO_DELAY_NS, list_fused_poles, list_overruns, start_cluster
-
-ALL_POLES = set(range(8))
-OTHER_ADDRESS = "other"
+from tests.support.sector.ingest import ALL_POLES, OTHER_ADDRESS
+from tests.support.sector_cluster import (
+    RADIO_DELAY_NS,
+    list_fused_poles,
+    list_overruns,
+    start_cluster,
+)
 
 
 def list_grants_to_other_address(cluster):

@@ -9,13 +9,13 @@ from polefuse.config.site import HELLO_WIRE_BYTES
 from polefuse.constants import IP_UDP_HEADER_BYTES, MILLISECOND_NS
 from polefuse.wire.crypto import LEGACY_BOOT_FLAG, tag_boot_id
 from polefuse.wire.hello import parse_hello
-from tests.sector.cluster import (
+from tests.support.sector_cluster import (
     inspect_traffic,
     list_fused_poles,
     list_overruns,
     start_cluster,
 )
-from tests.simulation.test_virtual_run import compute_report
+from tests.support.simulation.virtual_run import compute_report
 
 LOW_BUDGET_MBIT_S = 0.014
 

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from polefuse.config.geography import LocalProjection
 from polefuse.constants import POLE_PROTOCOL_VERSION
 from polefuse.results.packing import unpack_outcome
-from polefuse.server.sector.centres import find_centre_period
-from tests.pole.detectors import (
+from polefuse.sector.centres import find_centre_period
+from tests.support.pole.detectors import (
     Detector,
     DetectorCluster,
     RoadUser,
@@ -18,8 +18,9 @@ from tests.pole.detectors import (
     list_nothing,
     list_pedestrians,
 )
-from tests.sector.cluster import list_fused_poles, start_cluster
-from tests.sector.test_ownership import assert_fresh_results
+from tests.support.sector.maintenance import list_waiting_users, shift_north
+from tests.support.sector.ownership import assert_fresh_results
+from tests.support.sector_cluster import list_fused_poles, start_cluster
 
 
 def get_positions(outcome, intersection):
@@ -73,11 +74,6 @@ def test_objects_keep_their_ids_and_ground_positions_when_the_centre_moves():
     assert [step for step in steps_m if abs(step) > 1] == [pytest.approx(-8, abs=0.5)]
 
 
-def shift_north(item, distance_m):
-    project = LocalProjection(item.latitude, item.longitude).unproject_position
-    return replace(item, latitude=project(0, distance_m)[0])
-
-
 @pytest.mark.parametrize("is_standby_down", [False, True])
 @pytest.mark.parametrize("distance_m", [8, 80])
 def test_survey_that_moves_poles_and_centre_alike_moves_no_object(distance_m, is_standby_down):
@@ -118,10 +114,6 @@ def test_centre_moves_in_the_frame_that_replicas_announce(is_standby_down):
         counts = cluster.count_errors(list_shifted, 1)
         assert counts["road_users"] and not counts["missed"] + counts["false"]
     assert (shifts_m[0], shifts_m[-1]) == (0, 8j)
-
-
-def list_waiting_users(time_s):
-    return [RoadUser("car", -12 - 2j), RoadUser("pedestrian", -9 - 14j)]
 
 
 def count_errors_of_a_survey(cluster, scene, rows, distance_m, turn_deg, kills_owner=False):

@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
-from polefuse.server import native_ciphers
-from polefuse.server.native_ciphers import NativeCipher, Operation, decrypt_ccm
-from polefuse.server.sector.address_table import create_address_table, record_address
-from polefuse.server.sector.datagram_batch import iterate_entries
-from polefuse.server.sector.frame_plan import GrantSet
-from polefuse.server.sector.grant_sealing import GRANT_TARGET, GrantDrafts
+from polefuse.native import ciphers as native_ciphers
+from polefuse.native.ciphers import NativeCipher, Operation, decrypt_ccm
+from polefuse.sector.address_table import create_address_table, record_address
+from polefuse.sector.datagram_batch import iterate_entries
+from polefuse.sector.frame_plan import GrantSet
+from polefuse.sector.grant_sealing import GRANT_TARGET, GrantDrafts
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.downlink import (
     GRANT_TYPE,

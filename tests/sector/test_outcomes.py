@@ -8,9 +8,9 @@ from polefuse.config.pole_edits import fill_empty_sector
 from polefuse.results.packing import pack_outcome
 from polefuse.results.rendering import render_results
 from polefuse.results.tables import HazardTable
-from polefuse.server.sector.outcomes import DecidedOutcomes
-from tests.results.outcomes import build_outcome
-from tests.sector.cluster import start_cluster
+from polefuse.sector.outcomes import DecidedOutcomes
+from tests.support.outcomes import build_outcome
+from tests.support.sector_cluster import start_cluster
 
 
 def test_status_names_the_newest_frame_with_an_alarm():

@@ -7,21 +7,15 @@ from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
-from tests.pole.detectors import Detector, DetectorCluster, list_pedestrians
-from tests.sector.cluster import (
+from tests.support.pole.detectors import Detector, DetectorCluster, list_pedestrians
+from tests.support.sector.ownership import assert_fresh_results, run_overload
+from tests.support.sector_cluster import (
     RADIO_DELAY_NS,
     inspect_traffic,
     list_fused_poles,
     list_overruns,
     start_cluster,
 )
-
-
-def assert_fresh_results(cluster, outcomes):
-    assert not any(
-        item.abstain_reasons[:2].any() or item.evidence_age_ms[:2].any() for item in outcomes
-    )
-    assert max(cluster.latencies_ns.values()) < DEADLINE_NS
 
 
 def compute_retained_id_fraction(before, after):
@@ -185,20 +179,6 @@ def test_evidence_age_of_blind_intersection_continues_across_takeover(kill_offse
     assert (blind.abstain_reason, blind.evidence_age_ms) == ("no_evidence", 100 * len(outcomes))
 
 
-def run_overload(cluster, upload_lag_ms, frame_lag_ms):
-    """Delay every timer by the load of other sectors, which shed like this one, for 60 frames."""
-    normal_bytes, outcomes = cluster.get_status().granted_bytes, []
-    lags_ms = [upload_lag_ms + frame_lag_ms] * 5
-    for _ in range(60):
-        cluster.timer_lags_ns = dict.fromkeys(range(3), int(np.mean(lags_ms[-5:]) * MILLISECOND_NS))
-        outcomes += cluster.run_frames(1)
-        load = cluster.get_status(0).granted_bytes / normal_bytes
-        # Window grants also cover shed frames, which are not fused.
-        *_, newest = cluster.replicas[0]._ingest.collections.values()
-        lags_ms.append(load * upload_lag_ms + (not newest.plan.is_shed) * frame_lag_ms)
-    return normal_bytes, outcomes
-
-
 def assert_recovery(cluster, bundle):
     """Check that the usual load is back 4 s after the end of run_overload."""
     cluster.timer_lags_ns = dict.fromkeys(range(3), 0)
@@ -267,7 +247,7 @@ def test_added_intersection_is_served_without_disturbing_the_others():
 
 def test_lower_budget_applies_from_its_epoch(monkeypatch):
     # A proposer with an old site file learns the budget only from the epoch.
-    monkeypatch.setattr("polefuse.server.sector.proposer.FrameProposer.set_target", lambda *_: None)
+    monkeypatch.setattr("polefuse.sector.proposer.FrameProposer.set_target", lambda *_: None)
     cluster = start_cluster(bundle="dense")
     cluster.change_sector(budget_mbit_s=0.4)
     while cluster.get_status().replica.is_reconfiguring:
@@ -315,7 +295,7 @@ def test_every_frame_is_on_time_while_all_nodes_lag_by_30_ms():
 
 
 def test_owner_with_slow_commits_still_waits_for_a_sector_wide_delay_spike(monkeypatch):
-    monkeypatch.setattr("tests.sector.cluster.DISK_DELAY_NS", 42 * MILLISECOND_NS)
+    monkeypatch.setattr("tests.support.sector_cluster.DISK_DELAY_NS", 42 * MILLISECOND_NS)
     cluster = start_cluster()
     cluster.filter_uplink = lambda item: 100 * MILLISECOND_NS
     assert_fresh_results(cluster, cluster.run_frames(8))

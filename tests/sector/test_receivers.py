@@ -1,7 +1,7 @@
 import pytest
 
 from polefuse.constants import MILLISECOND_NS
-from tests.sector.cluster import RADIO_DELAY_NS, list_fused_poles, start_cluster
+from tests.support.sector_cluster import RADIO_DELAY_NS, list_fused_poles, start_cluster
 
 
 def list_receivers(cluster, frame_count):

@@ -9,9 +9,10 @@ from polefuse.config.site import Replica
 from polefuse.replication.interface import Permit, ReadStatus
 from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
-from tests.pole.detectors import Detector, DetectorCluster, list_pedestrians
-from tests.sector.cluster import list_fused_poles, start_cluster
-from tests.sector.test_maintenance import shift_north
+from tests.support.pole.detectors import Detector, DetectorCluster, list_pedestrians
+from tests.support.sector.maintenance import shift_north
+from tests.support.sector.restored_sites import restart_after_blackout
+from tests.support.sector_cluster import list_fused_poles, start_cluster
 
 
 def back_up_nodes(cluster):
@@ -233,16 +234,6 @@ def test_poles_accept_announcements_after_a_restore_has_lowered_the_revision():
     cluster.start_replica(3)
     cluster.run_frames(30)
     assert {agent.replicas for agent in cluster.agents.values()} == {cluster.settings.addresses}
-
-
-def restart_after_blackout(cluster):
-    """Reboot all poles, and start node 0 with its disk and node 1 with an empty one."""
-    cluster.replicas.clear()
-    cluster.run_frames(40)
-    for pole in cluster.agents:
-        cluster.boot_pole(pole)
-    cluster.start_replica(0, disk=cluster.disks[0])
-    cluster.start_replica(1)
 
 
 def test_status_names_the_command_that_ends_the_wait_after_a_blackout():

@@ -6,9 +6,9 @@ import pytest
 
 from polefuse.pole.agent import PoleAgent
 from polefuse.wire.view_code import TRUNCATED_FLAG, ViewState
-from tests.pole.detectors import Detector, DetectorCluster, list_nothing
-from tests.sector.cluster import RADIO_DELAY_NS
-from tests.sector.test_maintenance import list_waiting_users
+from tests.support.pole.detectors import Detector, DetectorCluster, list_nothing
+from tests.support.sector.maintenance import list_waiting_users
+from tests.support.sector_cluster import RADIO_DELAY_NS
 
 
 @pytest.mark.parametrize("kills_owner", [False, True])

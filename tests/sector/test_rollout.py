@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from polefuse.constants import DEADLINE_NS
 from polefuse.pole import NoView
-from tests.sector.cluster import (
+from tests.support.sector_cluster import (
     RADIO_DELAY_NS,
     get_bundle,
     list_fused_poles,

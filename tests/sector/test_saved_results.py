@@ -1,11 +1,11 @@
 """The disk of every replica holds all results but those of the last 3 s."""
 
 from polefuse.constants import FRAMES_PER_SECOND
-from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import LoadVotes, ManifestRecord
 from polefuse.simulation.memory_disk import MemoryDisk
-from tests.sector.cluster import start_cluster
+from polefuse.storage.executor import Storage
+from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.requests import LoadVotes, ManifestRecord
+from tests.support.sector_cluster import start_cluster
 
 
 def read_saved_frames(disk):

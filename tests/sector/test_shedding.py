@@ -7,10 +7,11 @@ from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
 from polefuse.replication.interface import ReadStatus
 from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
-from polefuse.server.sector.shedding import is_frame_served
+from polefuse.sector.shedding import is_frame_served
 from polefuse.wire.drops import DropReason
-from tests.sector.cluster import start_cluster
-from tests.sector.shared_workers import SharedWorkers
+from tests.support.sector.shared_workers import SharedWorkers
+from tests.support.sector.shedding import collect_reasons, pause_two_nodes
+from tests.support.sector_cluster import start_cluster
 
 
 @pytest.mark.parametrize("served_count", range(13))
@@ -155,25 +156,8 @@ def test_overload_of_two_nodes_is_not_saved_as_an_outage(nodes, cost_factor):
     assert AbstainReason.OVERLOAD in reasons and AbstainReason.OUTAGE not in reasons
 
 
-def pause_two_nodes(frame_count):
-    """Return the abstain reasons from the middle of a pause of frame_count frames."""
-    workers = SharedWorkers()
-    workers.set_cost_factor(1.0)
-    workers.run_frames(10)
-    all_workers, workers.workers = workers.workers, workers.workers[2:]
-    frames = workers.run_frames(frame_count)
-    workers.workers = all_workers
-    workers.run_frames(50)
-    return collect_reasons(workers, frames[3 : frame_count - 4])
-
-
 def test_pause_of_two_busy_nodes_is_saved_as_an_outage():
     assert pause_two_nodes(13) == {AbstainReason.OUTAGE}
-
-
-def collect_reasons(workers, frames):
-    outcomes = [cluster.outcomes.get(frame) for cluster in workers.clusters for frame in frames]
-    return {unpack_outcome(packed).abstain_reasons[0] for packed in outcomes if packed}
 
 
 def test_partition_of_overloaded_nodes_is_saved_as_an_outage():

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from polefuse.config.site import Node
 from polefuse.constants import FRAME_PERIOD_NS
-from polefuse.server.sector.settings import build_sector_settings
+from polefuse.sector.settings import build_sector_settings
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.simulated_site import build_unaddressed_site
 from polefuse.simulation.world.sector_world import SectorWorld
 from polefuse.wire.hello import compute_hello_bytes, parse_hello
-from tests.sector.cluster import inspect_traffic, list_fused_poles, start_cluster
+from tests.support.sector_cluster import inspect_traffic, list_fused_poles, start_cluster
 
 IPV4_UDP_HEADER_BYTES, IPV6_UDP_HEADER_BYTES = 28, 48
 
@@ -32,7 +32,7 @@ def compute_peak_bytes(cluster, header_bytes):
 )
 def test_uplink_over_ipv6_fits_the_budget(monkeypatch, host, bundle, budget_mbit_s):
     monkeypatch.setattr(
-        "tests.sector.cluster.Node", lambda *fields: replace(Node(*fields), host=host)
+        "tests.support.sector_cluster.Node", lambda *fields: replace(Node(*fields), host=host)
     )
     cluster = start_cluster(bundle=bundle, budget_mbit_s=budget_mbit_s)
     assert len(list_fused_poles(cluster.run_frames(80))) == 8
@@ -50,7 +50,8 @@ def test_uplink_over_ipv6_fits_the_budget(monkeypatch, host, bundle, budget_mbit
 
 def test_host_names_leave_the_floor_of_grants_to_poles_that_use_ipv4(monkeypatch):
     monkeypatch.setattr(
-        "tests.sector.cluster.Node", lambda *fields: replace(Node(*fields), host="node.example")
+        "tests.support.sector_cluster.Node",
+        lambda *fields: replace(Node(*fields), host="node.example"),
     )
     monkeypatch.setattr("polefuse.pole.agent.compute_extra_header_bytes", lambda _: 0)
     world = SectorWorld(parse_scenario({"site": {"intersections": 25}}), 0)

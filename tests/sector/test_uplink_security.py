@@ -7,21 +7,21 @@ import pytest
 
 from polefuse.constants import REPLICA_COUNT
 from polefuse.pole.encoder import EncodedFrame
-from polefuse.server.sector.ingest import LONG_TAG_GUESS_COUNT, MAX_GUESS_COUNT
+from polefuse.sector.ingest import LONG_TAG_GUESS_COUNT, MAX_GUESS_COUNT
 from polefuse.wire.crypto import LEGACY_BOOT_FLAG, tag_boot_id
 from polefuse.wire.downlink import GRANT_TYPE, parse_downlink_header
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
 from polefuse.wire.sizes import UPLOAD_HEADER_BYTES
 from polefuse.wire.upload import encode_destination, encode_nonce_prefix, open_upload
-from tests.sector.cluster import (
+from tests.support.sector.ingest import ALL_POLES, OTHER_ADDRESS
+from tests.support.sector_cluster import (
     RADIO_DELAY_NS,
     Cluster,
     list_fused_poles,
     list_overruns,
     start_cluster,
 )
-from tests.sector.test_ingest import ALL_POLES, OTHER_ADDRESS
 
 # One verification takes a replica about a microsecond.
 GUESSES_PER_SECOND = 2e6
@@ -136,8 +136,8 @@ def test_upload_tags_withstand_ten_years_of_guesses(monkeypatch):
 
 def start_flooded_cluster(monkeypatch, **options):
     """Return a cluster in which forgeries precede each datagram, and the guess limits are low."""
-    monkeypatch.setattr("polefuse.server.sector.ingest.LONG_TAG_GUESS_COUNT", 100)
-    monkeypatch.setattr("polefuse.server.sector.ingest.MAX_GUESS_COUNT", 400)
+    monkeypatch.setattr("polefuse.sector.ingest.LONG_TAG_GUESS_COUNT", 100)
+    monkeypatch.setattr("polefuse.sector.ingest.MAX_GUESS_COUNT", 400)
     cluster = start_cluster(**options)
 
     def add_forgeries(item):

@@ -7,9 +7,9 @@ import pytest
 from numba.core.dispatcher import Dispatcher
 
 from polefuse.pole.upload_builder import compile_pole_kernels
-from polefuse.server.network_warm_up import compile_network_kernels
-from polefuse.server.sector.warm_up import compile_kernels
-from tests.sector.cluster import get_bundle, start_cluster
+from polefuse.sector.warm_up import compile_kernels
+from polefuse.server.runtime.network_warm_up import compile_network_kernels
+from tests.support.sector_cluster import get_bundle, start_cluster
 
 
 def list_loaded_kernels():

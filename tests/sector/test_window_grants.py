@@ -5,9 +5,9 @@ import pytest
 
 from polefuse.constants import FRAMES_PER_SECOND, GRANT_WINDOW_FRAMES, PLAN_HORIZON_FRAMES
 from polefuse.planner.modes import PlanMode
-from polefuse.server.sector import proposer
+from polefuse.sector import proposer
 from polefuse.wire.downlink import GRANT_TYPE, parse_downlink_header
-from tests.sector.cluster import (
+from tests.support.sector_cluster import (
     RADIO_DELAY_NS,
     inspect_traffic,
     list_fused_poles,
@@ -88,7 +88,7 @@ def test_rebooted_poles_are_fused_within_two_seconds_without_a_second_grant(
 
 def test_no_window_reaches_into_an_epoch_with_a_lower_budget(monkeypatch):
     # A proposer with an old site file learns the budget only from the epoch.
-    monkeypatch.setattr("polefuse.server.sector.proposer.FrameProposer.set_target", lambda *_: None)
+    monkeypatch.setattr("polefuse.sector.proposer.FrameProposer.set_target", lambda *_: None)
     cluster = start_cluster()
     cluster.change_sector(budget_mbit_s=0.1)
     while cluster.get_status().replica.is_reconfiguring:

@@ -4,7 +4,7 @@ import pytest
 
 from polefuse.constants import DEADLINE_NS, SECOND_NS
 from polefuse.replication.interface import Instant
-from tests.sector.cluster import Cluster, list_fused_poles
+from tests.support.sector_cluster import Cluster, list_fused_poles
 
 STEPS_S = [-3600, -12, 12, 3600]
 

@@ -3,23 +3,16 @@
 import shutil
 
 import pytest
-from msgspec.structs import replace
 
 from polefuse.config.access import AccessList, create_token
 from polefuse.config.configuration import Configuration
-from polefuse.config.revisions import seal_revision
-from polefuse.server.configuration_store import ConfigurationStore
-from tests.server.cluster import Cluster
-from tests.server.test_configuration_rounds import SITE
-from tests.server.test_histories import NAMES
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
-from tests.server.test_lost_changes import create_copies, install_copies, unmount_volumes
-
-
-def change_access(store, **fields):
-    access = store.configuration.access
-    store.adopt_configuration(Configuration(SITE, seal_revision(replace(access, **fields), access)))
-    store.save_configuration()
+from polefuse.server.configuration.store import ConfigurationStore
+from tests.support.process_cluster import Cluster
+from tests.support.server.access_forks import change_access
+from tests.support.server.configuration_rounds import SITE
+from tests.support.server.histories import NAMES
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
+from tests.support.server.lost_changes import create_copies, install_copies, unmount_volumes
 
 
 @pytest.mark.parametrize("lost_count", [1, 2, 3])

@@ -4,12 +4,12 @@ import signal
 
 import pytest
 
+from polefuse.admin.cluster_client import ClusterClient
 from polefuse.config import site_edits
 from polefuse.config.configuration import Configuration
 from polefuse.config.migration import plan_next_step
 from polefuse.config.pole_file import load_pole_file
-from polefuse.server.admin.cluster_client import ClusterClient
-from tests.server.cluster import Cluster, find_free_port, read_events, wait_until
+from tests.support.process_cluster import Cluster, find_free_port, read_events, wait_until
 
 pytestmark = pytest.mark.processes
 

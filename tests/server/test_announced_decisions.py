@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.server.cluster import Cluster, wait_until
+from tests.support.process_cluster import Cluster, wait_until
 
 pytestmark = pytest.mark.processes
 
@@ -16,8 +16,8 @@ import runpy, sys
 from pathlib import Path
 from aiohttp import web
 from polefuse.server.api.node_endpoints import NodeEndpoints
-from polefuse.server.configuration_gossip import ConfigurationGossip, ChunkRequest
-from polefuse.server.configuration_sync import ConfigurationSynchronizer
+from polefuse.server.configuration.gossip import ConfigurationGossip, ChunkRequest
+from polefuse.server.configuration.sync import ConfigurationSynchronizer
 
 fault_path = Path(sys.argv[sys.argv.index("--data") + 1]).with_name("fault")
 node_name = next(name for name in ("n0", "n1", "n2") if name in sys.argv)

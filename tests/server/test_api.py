@@ -10,7 +10,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import render_record
-from tests.server.cluster import Cluster, read_events, wait_until
+from tests.support.process_cluster import Cluster, read_events, wait_until
 
 pytestmark = pytest.mark.processes
 

@@ -10,31 +10,29 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from polefuse.backup import sector_backup
+from polefuse.backup.node_backup import back_up_node
+from polefuse.bundles.store import BundleStore
 from polefuse.codec.bundle import load_bundle
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config.site_directory import get_bundle_path
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.errors import InputError
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.limits import SEGMENT_FRAMES
-from polefuse.replication.storage_requests import (
-    AcceptRecord,
-    DeleteHistory,
+from polefuse.server.configuration.node_assignment import read_assignment
+from polefuse.server.disk.data_directory import DataDirectory
+from polefuse.server.disk.departed_replicas import delete_expired_files
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.limits import SEGMENT_FRAMES
+from polefuse.storage.requests import (
     ManifestRecord,
     ReadHistory,
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import LOST_OUTCOME, Ballot, HistoryEntry, Span, Value
-from polefuse.server import sector_backup
-from polefuse.server.backup import back_up_node
-from polefuse.server.bundle_store import BundleStore
-from polefuse.server.data_directory import DataDirectory
-from polefuse.server.departed_replicas import delete_expired_files
-from polefuse.server.node_assignment import read_assignment
-from tests.archives import extract_archive
-from tests.replication.test_replica_directory import (
+from polefuse.storage.values import LOST_OUTCOME, HistoryEntry
+from tests.support.archives import extract_archive
+from tests.support.replication.replica_directory import (
     HISTORY_ID,
     LOCATION,
     OTHER_OWNERS,
@@ -43,37 +41,18 @@ from tests.replication.test_replica_directory import (
     execute_requests,
     write_replica,
 )
+from tests.support.server.backup import (
+    ALL_ENTRIES,
+    FIRST_ENTRIES,
+    LATER_ENTRIES,
+    OUTAGE,
+    build_entries,
+    read_files,
+    record_stop,
+    save_entries,
+)
 
 ARCHIVE_PATH = Path(__file__).parents[1] / "compatibility" / "release-0.2.0.tar.xz"
-OUTAGE = HistoryEntry(100, SEGMENT_FRAMES - 50, b"outage")
-
-
-def build_entries(start, stop):
-    return [HistoryEntry(frame, frame + 1, b"%1000d" % frame) for frame in range(start, stop)]
-
-
-FIRST_ENTRIES = [*build_entries(0, 100), OUTAGE]
-LATER_ENTRIES = build_entries(OUTAGE.stop, SEGMENT_FRAMES + 50)
-ALL_ENTRIES = FIRST_ENTRIES + LATER_ENTRIES
-
-
-def save_entries(data, entries, stored_bounds=None, expiry_frame=0, logged=(), lost_bounds=()):
-    """Write entries to the history files, and those of logged as decided votes."""
-    votes = [AcceptRecord(Ballot(0, 0, 0), Span(e.start, e.stop, Value(e.outcome))) for e in logged]
-    logged_bounds = [logged[0].start, logged[-1].stop] if logged else []
-    manifest = ManifestRecord(
-        stored_bounds or [0, entries[-1].stop], expiry_frame, [], logged_bounds, [*lost_bounds]
-    )
-    checkpoint = WriteVotes([*build_checkpoint().records, *votes, manifest], is_checkpoint=True)
-    execute_requests(
-        data / "sector-1", checkpoint, WriteHistory(entries), DeleteHistory(expiry_frame)
-    )
-    record_stop(data)
-
-
-def record_stop(data):
-    """Write a final run record that requires no frames beyond those that the node has saved."""
-    (data / "lock").write_bytes(b"%20d." % 0)
 
 
 def read_listed_entries(backup):
@@ -86,10 +65,6 @@ def read_listed_entries(backup):
         entries += execute_requests(backup / "sector-1", ReadHistory(0, start, stop))[1].entries
         assert entries[-1].stop == stop
     return entries
-
-
-def read_files(path):
-    return {item: item.read_bytes() for item in path.rglob("*") if item.is_file()}
 
 
 @pytest.fixture(autouse=True)
@@ -370,7 +345,7 @@ def test_backup_of_a_node_without_replicas_does_not_block_later_ones(tmp_path, m
     record_stop(data)
     drained = read_assignment(data)._replace(sectors=[])
     with monkeypatch.context() as patch:
-        patch.setattr("polefuse.server.backup.read_assignment", lambda _: drained)
+        patch.setattr("polefuse.backup.node_backup.read_assignment", lambda _: drained)
         assert [back_up_node(data, backup) for _ in range(2)] == [(0, 0, [])] * 2
         assert back_up_node(tmp_path / "spare", backup) == (0, 0, [])
     summary = back_up_node(data, backup)

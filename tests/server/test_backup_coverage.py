@@ -8,16 +8,16 @@ import time
 import pytest
 
 from polefuse.constants import FRAME_PERIOD_NS
-from polefuse.server.data_directory import DataDirectory
-from polefuse.server.sector_backup import SavedReplica
-from tests.server.cluster import Cluster, wait_until
+from polefuse.server.disk.data_directory import DataDirectory
+from polefuse.storage.saved_replica import SavedReplica
+from tests.support.process_cluster import Cluster, wait_until
 
 pytestmark = pytest.mark.processes
 
 # `polefuse serve`, whose faults last while files with the name of its data directory exist.
 NODE_PROGRAM = """
 import os, runpy, sys, time
-from polefuse.server.environment import NodeEnvironment as Environment
+from polefuse.server.runtime.environment import NodeEnvironment as Environment
 
 def has_fault(name):
     return os.path.exists(sys.argv[sys.argv.index("--data") + 1] + "." + name)

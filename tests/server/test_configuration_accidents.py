@@ -8,11 +8,11 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin.administrator import Administrator
 from polefuse.config import site_edits
 from polefuse.config.site import Replica
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.server.admin.administrator import Administrator
-from tests.server.cluster import Cluster, find_free_port, wait_until
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
 
 pytestmark = pytest.mark.processes
 

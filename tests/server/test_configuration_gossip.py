@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from tests.server.cluster import Cluster, wait_until
+from tests.support.process_cluster import Cluster, wait_until
 
 pytestmark = pytest.mark.processes
 
@@ -15,9 +15,9 @@ import runpy, sys
 from pathlib import Path
 from aiohttp import web
 from polefuse.server.api.node_endpoints import NodeEndpoints
-from polefuse.server.configuration_store import ConfigurationStore
-from polefuse.server.configuration_sync import ConfigurationSynchronizer
-from polefuse.server import worker
+from polefuse.server.configuration.store import ConfigurationStore
+from polefuse.server.configuration.sync import ConfigurationSynchronizer
+from polefuse.server.runtime import worker
 
 async def fail_fetch(*_):
     return 503, b""
@@ -30,7 +30,7 @@ def adopt_unless_refused(store, offered, adopt=ConfigurationStore.adopt_configur
         raise OSError("injected failure")
     adopt(store, offered)
 
-if gossip := sys.modules.get("polefuse.server.configuration_gossip"):
+if gossip := sys.modules.get("polefuse.server.configuration.gossip"):
     gossip._CHUNK_BYTES = 100
 if "n0" in sys.argv:
     ConfigurationSynchronizer._fetch_document = fail_fetch

@@ -12,8 +12,8 @@ from polefuse.server.api.node_endpoints import (
     CONFIRMED_HEADER,
     format_configuration_tag,
 )
-from polefuse.server.configuration_sync import ConfigurationSynchronizer
-from tests.server.test_configuration_rounds import INITIAL, SITE
+from polefuse.server.configuration.sync import ConfigurationSynchronizer
+from tests.support.server.configuration_rounds import INITIAL, SITE
 
 
 def build_configuration(revocations_checksum, checksum="c0"):

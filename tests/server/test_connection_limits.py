@@ -15,17 +15,17 @@ from msgspec.structs import replace
 
 from polefuse.config.access import hash_token
 from polefuse.config.site_directory import write_site_directory
-from polefuse.replication.worker_load import WorkerLoad
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.server.api.application import build_application
 from polefuse.server.api.authorization import Authorizer
 from polefuse.server.api.listener import serve_application
 from polefuse.server.api.node_endpoints import NodeEndpoints
 from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
-from polefuse.server.peer_listener import PeerListener
-from tests.config.sites import build_nodes, build_test_site
-from tests.server.cluster import load_tls_contexts
-from tests.server.test_peer_links import wait_until
+from polefuse.server.network.peer_listener import PeerListener
+from tests.support.process_cluster import load_tls_contexts
+from tests.support.server.peer_links import wait_until
+from tests.support.sites import build_nodes, build_test_site
 
 DESCRIPTOR_LIMIT = 64
 MAX_ANONYMOUS_COUNT, MAX_AUTHENTICATED_COUNT = 8, 40
@@ -282,5 +282,5 @@ def test_peer_port_keeps_few_connections_without_a_certificate(tls_contexts, mon
             connections = [await asyncio.open_connection(*address) for _ in range(100)]
             await wait_until(lambda: sum(reader.at_eof() for reader, _ in connections) == 36)
 
-    monkeypatch.setattr("polefuse.server.peer_listener._HANDSHAKE_TIMEOUT_S", 100)
+    monkeypatch.setattr("polefuse.server.network.peer_listener._HANDSHAKE_TIMEOUT_S", 100)
     uvloop.run(leak_connections())

@@ -5,9 +5,9 @@ import time
 
 import pytest
 
-from tests.server.cluster import Cluster, wait_until
-from tests.server.test_histories import restart_nodes
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
+from tests.support.process_cluster import Cluster, wait_until
+from tests.support.server.histories import restart_nodes
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
 
 DAMAGED_NAMES = ("n0", "n1")
 

@@ -2,11 +2,11 @@
 
 import pytest
 
-from polefuse.replication.limits import SEGMENT_FRAMES
-from polefuse.server.departed_replicas import delete_expired_files
-from tests.replication.test_replica_directory import HISTORY_ID, SEGMENT
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_backup import ALL_ENTRIES, read_files, save_entries
+from polefuse.server.disk.departed_replicas import delete_expired_files
+from polefuse.storage.limits import SEGMENT_FRAMES
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
+from tests.support.replication.replica_directory import HISTORY_ID, SEGMENT
+from tests.support.server.backup import ALL_ENTRIES, read_files, save_entries
 
 
 def test_only_expired_files_of_the_same_history_are_deleted(tmp_path):

@@ -4,9 +4,9 @@ import os
 
 import pytest
 
+from polefuse.admin.directory_updates import save_configuration
 from polefuse.config.site_directory import write_site_directory
-from polefuse.server.admin.directory_updates import save_configuration
-from tests.config.sites import build_test_site
+from tests.support.sites import build_test_site
 
 SITE = build_test_site(1, 1)
 

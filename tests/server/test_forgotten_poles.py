@@ -1,24 +1,14 @@
 """Poles that a restore has forgotten, and whose IDs are assigned again."""
 
 import pytest
-from msgspec.structs import replace
 
+from polefuse.admin.administrator import Administrator
 from polefuse.config.access import derive_valid_keys
 from polefuse.config.pole_file import load_pole_file
-from polefuse.server.admin.administrator import Administrator
-from tests.server.cluster import Cluster
-from tests.server.test_histories import NAMES
-from tests.server.test_lost_changes import create_copies, install_copies
-
-
-def add_pole(cluster, name):
-    sector = cluster.site.sectors[0]
-    first, *others = sector.intersections
-    pole = replace(first.poles[0], id=max(sector.used_pole_ids) + 1, name=name, key_salt="")
-    sector = replace(sector, intersections=(replace(first, poles=(*first.poles, pole)), *others))
-    cluster.directory.save_site(replace(cluster.site, sectors=(sector,)))
-    cluster.run_command("site", "apply")
-    return pole.id
+from tests.support.process_cluster import Cluster
+from tests.support.server.forgotten_poles import add_pole
+from tests.support.server.histories import NAMES
+from tests.support.server.lost_changes import create_copies, install_copies
 
 
 @pytest.mark.processes

@@ -7,37 +7,21 @@ import time
 import msgspec
 import pytest
 
+from polefuse.admin.cluster_client import ClusterError, Failure
+from polefuse.admin.proposer import UnknownVotesError
 from polefuse.config.votes import Proposal
-from polefuse.server.admin.cluster_client import ClusterError, Failure
-from polefuse.server.admin.proposer import ConfigurationProposer, UnknownVotesError
-from polefuse.server.configuration_store import ConfigurationStore, StoredConfiguration
-from tests.server.cluster import Cluster, wait_until
-from tests.server.test_configuration_rounds import (
+from polefuse.server.configuration.store import ConfigurationStore, StoredConfiguration
+from tests.support.process_cluster import Cluster, wait_until
+from tests.support.server import forgotten_votes
+from tests.support.server.configuration_rounds import (
     INITIAL,
     MEMBERS,
     SITE,
-    ReliableCluster,
-    change_budget,
-    empty_data_directory,
 )
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
+from tests.support.server.forgotten_votes import FIRST, OTHER, decide_change, replace_machine
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
 
-FIRST, OTHER = change_budget(INITIAL, 5), change_budget(INITIAL, 6)
-
-
-@pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    monkeypatch.setattr(time, "sleep", lambda _: None)
-    return ReliableCluster(tmp_path, 0)
-
-
-def decide_change(cluster, voter_ids, proposed):
-    return ConfigurationProposer(cluster, INITIAL, voter_ids).decide_successor(proposed)
-
-
-def replace_machine(cluster, node):
-    shutil.rmtree(cluster.path / f"host-{node}")
-    empty_data_directory(cluster, node)
+cluster = forgotten_votes.cluster
 
 
 @pytest.mark.parametrize("is_distributed", [False, True])

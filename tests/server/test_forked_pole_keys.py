@@ -4,9 +4,9 @@ import shutil
 
 from polefuse.config.access import AccessList, create_token
 from polefuse.config.configuration import Configuration
-from polefuse.server.configuration_store import ConfigurationStore
-from tests.server.test_access_forks import change_access
-from tests.server.test_configuration_rounds import SITE
+from polefuse.server.configuration.store import ConfigurationStore
+from tests.support.server.access_forks import change_access
+from tests.support.server.configuration_rounds import SITE
 
 
 def test_rotation_after_a_mount_accepts_no_revoked_key(tmp_path):

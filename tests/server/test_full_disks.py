@@ -14,12 +14,12 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin.disk_forecast import describe_deletion, describe_disk_problem
 from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.node_api.status import DiskUsage
 from polefuse.replication.limits import MAX_UNSAVED_FRAMES
-from polefuse.server.admin.disk_forecast import describe_deletion, describe_disk_problem
-from polefuse.server.status import DiskUsage
-from tests.config.sites import build_test_site
-from tests.server.cluster import Cluster, read_events, wait_until
+from tests.support.process_cluster import Cluster, read_events, wait_until
+from tests.support.sites import build_test_site
 
 DAY_FRAMES = 864_000
 RETENTION_FRAMES = 150

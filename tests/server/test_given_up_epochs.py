@@ -4,17 +4,15 @@ import shutil
 
 import pytest
 
-from tests.server.cluster import Cluster, find_free_port, read_events
-from tests.server.test_histories import NAMES
-from tests.server.test_lost_changes import create_copies, install_copies, replace_directory
+from tests.support.process_cluster import find_free_port, read_events
+from tests.support.server import given_up_epochs
+from tests.support.server.given_up_epochs import write_intersection_table
+from tests.support.server.histories import NAMES
+from tests.support.server.lost_changes import create_copies, install_copies, replace_directory
+
+cluster = given_up_epochs.cluster
 
 pytestmark = pytest.mark.processes
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with Cluster(tmp_path, 1, 1) as cluster:
-        yield cluster
 
 
 def install_overlapping_copies(cluster, monkeypatch, *change):
@@ -28,18 +26,6 @@ def install_overlapping_copies(cluster, monkeypatch, *change):
     replace_directory(cluster, "site", "site-early")
     monkeypatch.setenv("CACHE_DIRECTORY", str(cluster.path / "new-cache"))
     install_copies(cluster, NAMES)
-
-
-def write_intersection_table(cluster, name, offset_deg):
-    sector, path = cluster.site.sectors[0], cluster.path / f"{name}.csv"
-    origin = sector.intersections[0]
-    rows = (
-        f"{sector.name},{name},{name}-{index},{origin.latitude + offset_deg + index / 5000},"
-        f"{origin.longitude},{180 * index}\n"
-        for index in range(2)
-    )
-    path.write_text("sector,intersection,pole,latitude,longitude,heading_deg\n" + "".join(rows))
-    return path
 
 
 def test_change_before_the_restore_hides_no_epoch(cluster, monkeypatch):

@@ -14,15 +14,15 @@ from polefuse.config.configuration import (
 from polefuse.config.revisions import seal_revision
 from polefuse.config.site_file import format_site, parse_site
 from polefuse.errors import InputError
-from polefuse.server.admin.lost_changes import choose_restore_revision
-from polefuse.server.configuration_store import ConfigurationStore
-from tests.config.sites import build_intersection
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_access_forks import change_access
-from tests.server.test_histories import NAMES
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
-from tests.server.test_lost_changes import create_copies, install_copies, replace_directory
-from tests.server.test_merged_revocations import INSTALLED, TOKENS, start_store, stop_node
+from polefuse.server.configuration.store import ConfigurationStore
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
+from tests.support.server.access_forks import change_access
+from tests.support.server.given_up_lines import restore_configuration
+from tests.support.server.histories import NAMES
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
+from tests.support.server.lost_changes import create_copies, install_copies, replace_directory
+from tests.support.server.merged_revocations import INSTALLED, TOKENS, start_store, stop_node
+from tests.support.sites import build_intersection
 
 
 def apply_changes(configuration, change_count):
@@ -30,10 +30,6 @@ def apply_changes(configuration, change_count):
         site, access = configuration.site, configuration.access
         configuration = Configuration(seal_revision(site, site), seal_revision(access, access))
     return configuration
-
-
-def restore_configuration(base, elapsed_frames):
-    return base.seal_restore(choose_restore_revision(base, base.site.first_frame + elapsed_frames))
 
 
 @pytest.mark.parametrize("base_count", [0, 2])

@@ -1,44 +1,20 @@
 """Accidents with the data directories of real nodes never change a delivered result."""
 
-import contextlib
 import json
 import shutil
 
 import pytest
 
+from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.histories import bootstrap_site
 from polefuse.config.configuration import KEY_PROOF_HEADER
-from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.admin.histories import bootstrap_site
-from tests.server.cluster import Cluster, read_events, wait_until
+from tests.support.process_cluster import read_events, wait_until
+from tests.support.server import histories
+from tests.support.server.histories import NAMES, restart_nodes
+
+cluster = histories.cluster
 
 pytestmark = pytest.mark.processes
-
-NAMES = ("n0", "n1", "n2")
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with Cluster(tmp_path, 2, 1) as running:
-        yield running
-
-
-@contextlib.contextmanager
-def restart_nodes(cluster, names=NAMES, site_path=None):
-    for name in names:
-        cluster.kill_node(name)
-    for name in names:
-        wait_until(lambda name=name: not is_listening(cluster, name))
-    yield
-    for name in names:
-        cluster.start_node(name, site_path)
-    cluster.wait_until_ready("/healthz")
-
-
-def is_listening(cluster, name):
-    try:
-        return cluster.fetch_status(name)
-    except ConnectionRefusedError:
-        return False
 
 
 def reread_statuses(cluster, results, names=NAMES):

@@ -15,12 +15,19 @@ from msgspec.structs import replace
 from polefuse.codec.bundle import load_bundle
 from polefuse.config.site_directory import write_site_directory
 from polefuse.constants import FRAMES_PER_SECOND
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.framing import HEADERLESS_FORMAT
-from polefuse.replication.limits import SEGMENT_FRAMES
-from polefuse.replication.replica_directory import ReplicaLocation
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
+from polefuse.sector.settings import build_sector_settings
+from polefuse.server.history.connection import HistoryConnection
+from polefuse.server.history.jobs import JobExecutor, ReplicaFiles, RequestJob, ServeJob
+from polefuse.server.history.pacer import Pacer
+from polefuse.server.network.credentials import InstalledCredentials
+from polefuse.server.network.peer_listener import HISTORY_PREAMBLE
+from polefuse.server.runtime.environment import NodeEnvironment
+from polefuse.storage.executor import Storage
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.framing import HEADERLESS_FORMAT
+from polefuse.storage.limits import SEGMENT_FRAMES
+from polefuse.storage.replica_directory import ReplicaLocation
+from polefuse.storage.requests import (
     EpochsRecord,
     FetchSegment,
     InstallSegment,
@@ -31,17 +38,10 @@ from polefuse.replication.storage_requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import Configuration, Epoch, HistoryEntry
-from polefuse.server.credentials import InstalledCredentials
-from polefuse.server.environment import NodeEnvironment
-from polefuse.server.history.connection import HistoryConnection
-from polefuse.server.history.jobs import JobExecutor, ReplicaFiles, RequestJob, ServeJob
-from polefuse.server.history.pacer import Pacer
-from polefuse.server.peer_listener import HISTORY_PREAMBLE
-from polefuse.server.sector.settings import build_sector_settings
-from tests.config.sites import build_nodes, build_test_site
-from tests.replication.test_segment_copy import START, build_entries, corrupt_frame
-from tests.server.cluster import Cluster, wait_until
+from polefuse.storage.values import Configuration, Epoch, HistoryEntry
+from tests.support.process_cluster import Cluster, wait_until
+from tests.support.replication.segment_copy import START, build_entries, corrupt_frame
+from tests.support.sites import build_nodes, build_test_site
 
 SITE = build_test_site(1, 1, build_nodes(3, workers=1))
 STOP = START + SEGMENT_FRAMES

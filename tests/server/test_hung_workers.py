@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tests.server.cluster import Cluster
+from tests.support.process_cluster import Cluster
 
 pytestmark = pytest.mark.processes
 

@@ -7,14 +7,15 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from polefuse.admin.cluster_client import ClusterClient
 from polefuse.cli import keys, site
 from polefuse.config.pole_file import build_pole_file, load_pole_file
 from polefuse.config.site import Node, Pole
 from polefuse.config.site_directory import SiteDirectory, write_site_directory
-from polefuse.server.admin.cluster_client import ClusterClient
-from tests.config.sites import build_test_site
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_histories import restart_nodes
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
+from tests.support.server.histories import restart_nodes
+from tests.support.server.interrupted_commands import Interruption
+from tests.support.sites import build_test_site
 
 pytestmark = pytest.mark.processes
 
@@ -25,10 +26,6 @@ INTERRUPTIONS = {
     "in effect": ([(ClusterClient, "send_permits"), (ClusterClient, "push_configuration")], 2),
     "unsaved": ([(SiteDirectory, "_write_pole_file"), (SiteDirectory, "save_site")], 1),
 }
-
-
-class Interruption(BaseException):
-    """Like KeyboardInterrupt, which would also end pytest."""
 
 
 class ZonedCluster(Cluster):

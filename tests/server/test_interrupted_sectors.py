@@ -5,16 +5,16 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin import progress
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.histories import HistoryOperator
 from polefuse.config import site_edits
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.server.admin import progress
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.admin.histories import HistoryOperator
-from tests.config.sites import build_test_site
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_histories import NAMES
-from tests.server.test_lost_changes import create_copies, install_copies
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
+from tests.support.server.histories import NAMES
+from tests.support.server.lost_changes import create_copies, install_copies
+from tests.support.sites import build_test_site
 
 
 @pytest.mark.processes

@@ -6,21 +6,21 @@ import sys
 
 import pytest
 
+from polefuse.admin.cluster_client import ClusterClient
 from polefuse.codec.bundle import get_bundle_directory, load_bundle
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config import site_edits
 from polefuse.config.configuration import Configuration
 from polefuse.config.revisions import seal_revision
 from polefuse.config.site_directory import get_bundle_path
-from polefuse.server.admin.cluster_client import ClusterClient
-from tests.server.cluster import Cluster, wait_until
+from tests.support.process_cluster import Cluster, wait_until
 
 pytestmark = pytest.mark.processes
 
 # Runs `polefuse` with replicas that fail while their target has a budget of 7 Mbit/s.
 FAULTY_MAIN = """
 from polefuse.cli.main import main
-from polefuse.server.sector.replica import SectorReplica
+from polefuse.sector.replica import SectorReplica
 handle_timer = SectorReplica.handle_timer
 def handle_faulty_timer(self, now):
     assert self._proposer._target.sector.budget_mbit_s != 7

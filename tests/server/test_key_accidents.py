@@ -6,34 +6,19 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.cluster_client import build_proof_header
 from polefuse.config import site_edits
 from polefuse.config.access import create_token
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.cluster_client import build_proof_header
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_histories import restart_nodes
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
+from tests.support.server import key_accidents
+from tests.support.server.histories import restart_nodes
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
+
+cluster = key_accidents.cluster
 
 pytestmark = pytest.mark.processes
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    """The nodes read their own copy of the site directory, as on separate servers."""
-    cluster = Cluster(tmp_path_factory.mktemp("keys"), 1, 2)
-    cluster.installed_path = shutil.copytree(cluster.directory.path, cluster.path / "installed")
-    with cluster:
-        yield cluster
-
-
-def add_token(cluster, name):
-    return cluster.run_command("keys", "add-token", name).stdout.strip()
-
-
-def fetch_token_statuses(cluster, name, token):
-    node, headers = cluster.site.get_node(name), {"Authorization": f"Bearer {token}"}
-    urls = map(node.get_api_url, range(node.workers))
-    return {cluster.fetch(url, "/v1/site", headers)[0] for url in urls}
 
 
 def test_node_that_missed_a_whole_root_rotation_fetches_a_revocation(cluster):

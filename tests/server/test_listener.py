@@ -10,11 +10,11 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from polefuse.config.site_directory import write_site_directory
-from polefuse.replication.worker_load import WorkerLoad
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.server.api.listener import serve_application
 from polefuse.server.api.throttle import BackgroundThrottle
-from tests.config.sites import build_nodes, build_test_site
-from tests.server.cluster import load_tls_contexts
+from tests.support.process_cluster import load_tls_contexts
+from tests.support.sites import build_nodes, build_test_site
 
 HANDSHAKE_CPU_S = 0.02
 

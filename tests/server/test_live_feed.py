@@ -15,7 +15,7 @@ from polefuse.results.packing import pack_abstain
 from polefuse.results.tables import AbstainReason
 from polefuse.server.api.live_feed import PROTECTED_SUBSCRIBER_COUNT, LiveFeed
 from polefuse.server.api.live_subscriber import LiveSubscriber
-from tests.server.cluster import read_events
+from tests.support.process_cluster import read_events
 
 OUTCOME = pack_abstain("0" * 32, 0, np.array([4, 5]), AbstainReason(1))
 

@@ -1,64 +1,31 @@
 """Commands on real nodes whose data directories lack decided changes."""
 
-import contextlib
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin.cluster_client import ClusterClient
+from polefuse.admin.histories import HistoryOperator
+from polefuse.admin.lost_changes import describe_missing_input
 from polefuse.config.access import compute_key_id
 from polefuse.config.configuration import Configuration
 from polefuse.config.revisions import seal_restored_revision, seal_revision
 from polefuse.config.site_directory import write_site_directory
 from polefuse.config.site_edits import add_node
-from polefuse.server.admin.cluster_client import ClusterClient
-from polefuse.server.admin.histories import HistoryOperator
-from polefuse.server.admin.lost_changes import describe_missing_input
-from tests.config.sites import build_nodes, build_test_site
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_histories import NAMES, restart_nodes
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
+from tests.support.process_cluster import find_free_port, wait_until
+from tests.support.server import lost_changes
+from tests.support.server.histories import NAMES
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
+from tests.support.server.lost_changes import (
+    create_copies,
+    install_copies,
+    replace_directory,
+    unmount_volumes,
+)
+from tests.support.sites import build_nodes, build_test_site
 
-
-@pytest.fixture
-def cluster(tmp_path):
-    """The nodes keep the site files of their installation."""
-    cluster = Cluster(tmp_path, 1, 1)
-    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
-    with cluster:
-        yield cluster
-
-
-def replace_directory(cluster, name, source_name):
-    shutil.rmtree(cluster.path / name)
-    shutil.copytree(cluster.path / source_name, cluster.path / name)
-
-
-@contextlib.contextmanager
-def unmount_volumes(cluster):
-    with restart_nodes(cluster):
-        for name in NAMES:
-            (cluster.path / name).rename(cluster.path / f"{name}-volume")
-    yield
-    with restart_nodes(cluster):
-        for name in NAMES:
-            shutil.rmtree(cluster.path / name)
-            (cluster.path / f"{name}-volume").rename(cluster.path / name)
-    cluster.wait_until_ready()
-
-
-def create_copies(cluster):
-    cluster.receive_results(cluster.get_urls()[0], 0, 10)
-    for name in NAMES:
-        options = ("--data", cluster.path / name, "--output", cluster.path / f"{name}-copy")
-        cluster.run_command("backup", *options)
-    shutil.copytree(cluster.directory.path, cluster.path / "site-copy")
-
-
-def install_copies(cluster, names):
-    with restart_nodes(cluster):
-        for name in names:
-            replace_directory(cluster, name, f"{name}-copy")
+cluster = lost_changes.cluster
 
 
 @pytest.mark.processes

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from polefuse.server.admin.proposer import ConfigurationProposer
-from tests.server.cluster import Cluster, wait_until
-from tests.server.test_configuration_rounds import (
+from polefuse.admin.proposer import ConfigurationProposer
+from tests.support.process_cluster import Cluster, wait_until
+from tests.support.server.configuration_rounds import (
     INITIAL,
     MEMBERS,
     SITE,
@@ -19,7 +19,7 @@ from tests.server.test_configuration_rounds import (
     change_budget,
     empty_data_directory,
 )
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
 
 LATEST = change_budget(change_budget(INITIAL, 5), 6)
 
@@ -58,7 +58,7 @@ def test_revocation_outlives_a_data_directory(tmp_path, has_later_change):
 NODE_PROGRAM = """
 import runpy, sys
 from pathlib import Path
-from polefuse.server import worker
+from polefuse.server.runtime import worker
 
 def run_checks(gossip, run=worker.ConfigurationGossip.run_checks):
     run(gossip)

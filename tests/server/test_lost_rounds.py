@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.admin.proposer import ConfigurationProposer
-from tests.server.test_configuration_rounds import (
+from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.proposer import ConfigurationProposer
+from tests.support.server.configuration_rounds import (
     INITIAL,
     MEMBERS,
     SITE,

@@ -1,38 +1,25 @@
 """Rotations, surveys, limited tokens and bundle distribution on real nodes."""
 
 import json
-import shutil
 import socket
 
 import pytest
 
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.rollout import roll_out_bundle
 from polefuse.codec.bundle import load_bundle
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config.certificates import format_peer_name
 from polefuse.config.configuration import derive_node_token
 from polefuse.config.pole_file import load_pole_file
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.rollout import roll_out_bundle
-from tests.server.cluster import Cluster, find_free_port, load_tls_contexts
+from tests.support.process_cluster import Cluster, find_free_port, load_tls_contexts
+from tests.support.server import maintenance_commands
+from tests.support.server.maintenance_commands import restart_node
+
+cluster = maintenance_commands.cluster
 
 pytestmark = pytest.mark.processes
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    """The nodes read their own copy of the site directory, as on separate servers."""
-    cluster = Cluster(tmp_path_factory.mktemp("maintenance"), 2, 1)
-    cluster.installed_path = shutil.copytree(cluster.directory.path, cluster.path / "installed")
-    with cluster:
-        yield cluster
-
-
-def restart_node(cluster, name):
-    if name in cluster.processes:
-        cluster.kill_node(name)
-    cluster.start_node(name)
-    cluster.wait_until_ready()
 
 
 def test_limited_token_reads_only_its_intersections(cluster):

@@ -5,42 +5,23 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from polefuse.config.access import AccessList, create_token
-from polefuse.config.configuration import Configuration, SharedConfiguration
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.rotation import rotate_pole_keys
+from polefuse.config.configuration import SharedConfiguration
 from polefuse.config.revisions import seal_revision
 from polefuse.config.revocations import Revocations
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.rotation import rotate_pole_keys
-from polefuse.server.configuration_store import ConfigurationStore
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_access_forks import change_access
-from tests.server.test_configuration_rounds import SITE
-from tests.server.test_histories import NAMES
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
-from tests.server.test_lost_changes import create_copies, install_copies, unmount_volumes
+from tests.support.process_cluster import find_free_port, wait_until
+from tests.support.server import merged_revocations
+from tests.support.server.access_forks import change_access
+from tests.support.server.configuration_rounds import SITE
+from tests.support.server.histories import NAMES
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
+from tests.support.server.lost_changes import create_copies, install_copies, unmount_volumes
+from tests.support.server.merged_revocations import INSTALLED, TOKENS, start_store, stop_node
 
-TOKENS = (create_token("admin", "admin")[1], create_token("cabinet", "subscriber")[1])
-INSTALLED = Configuration(SITE, AccessList(TOKENS))
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    cluster = Cluster(tmp_path, 1, 1)
-    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
-    with cluster:
-        yield cluster
-
-
-def start_store(path):
-    (path / "data").mkdir(exist_ok=True)
-    return ConfigurationStore(path / "data", 0, INSTALLED, path / "cache")
-
-
-def stop_node(cluster, name):
-    cluster.processes[name].terminate()
-    cluster.processes.pop(name).wait()
+cluster = merged_revocations.cluster
 
 
 def lose_node_and_cache(cluster, monkeypatch):

@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from tests.server.cluster import Cluster, wait_until
-from tests.server.test_maintenance_commands import restart_node
+from tests.support.process_cluster import Cluster, wait_until
+from tests.support.server.maintenance_commands import restart_node
 
 pytestmark = pytest.mark.processes
 

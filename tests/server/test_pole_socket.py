@@ -5,8 +5,8 @@ import time
 import pytest
 
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
-from polefuse.server.pole_socket import PoleSocket
-from polefuse.server.sector.datagram_batch import iterate_entries, pack_entry
+from polefuse.sector.datagram_batch import iterate_entries, pack_entry
+from polefuse.server.network.pole_socket import PoleSocket
 
 
 @pytest.fixture(params=[(socket.AF_INET, "127.0.0.1"), (socket.AF_INET6, "::1")], ids=["v4", "v6"])

@@ -6,12 +6,12 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin import progress
+from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.cluster_view import ClusterView, check_move
 from polefuse.config.site import Replica
-from polefuse.server.admin import progress
-from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.admin.cluster_view import ClusterView, check_move
-from tests.config.sites import build_nodes, build_test_site
-from tests.server.statuses import build_node_status, build_replica_status
+from tests.support.server.statuses import build_node_status, build_replica_status
+from tests.support.sites import build_nodes, build_test_site
 
 INITIAL = build_test_site(1, 1, build_nodes(4, 1))
 MOVING_SECTOR = replace(

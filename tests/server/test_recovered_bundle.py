@@ -4,13 +4,13 @@ import shutil
 
 import pytest
 
+from polefuse.admin.cluster_client import ClusterClient
 from polefuse.codec.bundle import SHIPPED_DIRECTORY, load_bundle
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config.configuration import Configuration
 from polefuse.config.revisions import seal_revision
 from polefuse.config.site_edits import set_bundle
-from polefuse.server.admin.cluster_client import ClusterClient
-from tests.server.cluster import Cluster, wait_until
+from tests.support.process_cluster import Cluster, wait_until
 
 
 @pytest.mark.processes

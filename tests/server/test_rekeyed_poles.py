@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from polefuse.server.admin.rollout import _list_lagging_poles
+from polefuse.admin.rollout import _list_lagging_poles
 
 
 def test_unheard_pole_with_a_new_key_may_still_use_the_previous_bundle():

@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin import histories
+from polefuse.admin.cluster_client import ClusterError
 from polefuse.config.site import Replica
 from polefuse.config.site_directory import write_site_directory
-from polefuse.server.admin import histories
-from polefuse.server.admin.cluster_client import ClusterError
-from tests.server.test_configuration_rounds import SITE, SPARES
+from tests.support.server.configuration_rounds import SITE, SPARES
 
 
 def restore_sector(path, monkeypatch, frames_per_s, is_reachable=True):

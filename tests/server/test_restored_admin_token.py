@@ -1,37 +1,21 @@
 """A restore from backups whose only admin token was revoked afterwards."""
 
-import shutil
-
 import pytest
 from typer.testing import CliRunner
 
+from polefuse.admin import token_replacement
+from polefuse.admin.cluster_client import ClusterClient
 from polefuse.cli import site
-from polefuse.server.admin import token_replacement
-from polefuse.server.admin.cluster_client import ClusterClient
-from tests.server.cluster import Cluster, wait_until
-from tests.server.test_histories import NAMES
-from tests.server.test_interrupted_commands import Interruption
-from tests.server.test_key_accidents import fetch_token_statuses
-from tests.server.test_lost_changes import create_copies, install_copies
+from tests.support.server import restored_admin_token
+from tests.support.server.histories import NAMES
+from tests.support.server.interrupted_commands import Interruption
+from tests.support.server.key_accidents import fetch_token_statuses
+from tests.support.server.lost_changes import create_copies, install_copies
+from tests.support.server.restored_admin_token import add_admin_token, wait_for_token_status
+
+cluster = restored_admin_token.cluster
 
 pytestmark = pytest.mark.processes
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    """The nodes keep the site files of their installation."""
-    cluster = Cluster(tmp_path, 1, 1)
-    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
-    with cluster:
-        yield cluster
-
-
-def add_admin_token(cluster, name):
-    return cluster.run_command("keys", "add-token", name, "--admin").stdout.strip()
-
-
-def wait_for_token_status(cluster, token, status):
-    wait_until(lambda: all(fetch_token_statuses(cluster, key, token) == {status} for key in NAMES))
 
 
 def install_old_copies(cluster, is_token_replaced=True):
@@ -86,7 +70,7 @@ def test_restore_that_is_interrupted_in_the_replacement_can_be_repeated(cluster,
     arguments = ["restore", "--yes", "--site", str(cluster.directory.path)]
     with pytest.MonkeyPatch.context() as patch, pytest.raises(Interruption):
         patch.setattr(ClusterClient, step, call_or_interrupt)
-        patch.setattr("polefuse.server.admin.administrator.install_pending_token", lambda *_: False)
+        patch.setattr("polefuse.admin.administrator.install_pending_token", lambda *_: False)
         CliRunner().invoke(site.command, arguments, catch_exceptions=False)
     cluster.run_command("site", "restore", "--yes")
     assert_replaced_token(cluster, revoked_token)

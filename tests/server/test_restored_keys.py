@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from polefuse.config.pole_edits import record_removals, remove_poles
 from polefuse.config.revisions import seal_revision
-from tests.server.cluster import Cluster
-from tests.server.test_histories import NAMES
-from tests.server.test_lost_changes import create_copies, install_copies, replace_directory
+from tests.support.process_cluster import Cluster
+from tests.support.server.histories import NAMES
+from tests.support.server.lost_changes import create_copies, install_copies, replace_directory
 
 
 @pytest.mark.processes

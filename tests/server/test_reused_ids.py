@@ -5,16 +5,16 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin.directory_updates import save_configuration
 from polefuse.config.access import AccessList, ApiToken, exclude_intersections
 from polefuse.config.pole_edits import assign_key_salts, remove_poles, replace_poles
 from polefuse.config.pole_file import load_pole_file
 from polefuse.config.site_directory import write_site_directory
-from polefuse.server.admin.directory_updates import save_configuration
-from tests.config.sites import build_nodes, build_test_site
-from tests.server.cluster import Cluster, wait_until
-from tests.server.test_given_up_epochs import write_intersection_table
-from tests.server.test_histories import NAMES
-from tests.server.test_lost_changes import create_copies, install_copies
+from tests.support.process_cluster import Cluster, wait_until
+from tests.support.server.given_up_epochs import write_intersection_table
+from tests.support.server.histories import NAMES
+from tests.support.server.lost_changes import create_copies, install_copies
+from tests.support.sites import build_nodes, build_test_site
 
 
 @pytest.mark.processes

@@ -6,7 +6,7 @@ import uvloop
 
 from polefuse.constants import MILLISECOND_NS
 from polefuse.replication.limits import NEVER_NS
-from polefuse.server.scheduler import Scheduler
+from polefuse.server.runtime.scheduler import Scheduler
 
 
 class RecordingReplica:

@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin.site_status import _summarize_site
 from polefuse.config.site import Replica
 from polefuse.config.topology import build_topology
-from polefuse.server.admin.site_status import _summarize_site
-from tests.config.sites import build_nodes, build_test_site
-from tests.server.statuses import build_node_status, build_replica_status
+from tests.support.server.statuses import build_node_status, build_replica_status
+from tests.support.sites import build_nodes, build_test_site
 
 SITE = build_test_site(1, 1, build_nodes(4, 1))
 MEMBERS = (0, 1, 2)

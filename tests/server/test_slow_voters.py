@@ -8,17 +8,17 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin import cluster_client
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.cluster_client import ClusterClient, Failure
+from polefuse.admin.proposer import ConfigurationProposer
 from polefuse.config.configuration import SharedConfiguration
 from polefuse.config.revocations import Revocations
 from polefuse.config.votes import Proposal
-from polefuse.server.admin import cluster_client
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.cluster_client import ClusterClient, Failure
-from polefuse.server.admin.proposer import ConfigurationProposer
-from tests.server.cluster import Cluster
-from tests.server.test_configuration_rounds import INITIAL, MEMBERS, SITE, ReliableCluster
-from tests.server.test_forgotten_votes import FIRST, replace_machine
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
+from tests.support.process_cluster import Cluster
+from tests.support.server.configuration_rounds import INITIAL, MEMBERS, SITE, ReliableCluster
+from tests.support.server.forgotten_votes import FIRST, replace_machine
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
 
 NODES = list(map(SITE.get_node, MEMBERS))
 STALL_S = 60

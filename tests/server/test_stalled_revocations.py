@@ -4,12 +4,12 @@ import signal
 
 import pytest
 
+from polefuse.admin.cluster_client import ClusterClient
+from polefuse.admin.site_status import fetch_site_summary
 from polefuse.config.access import hash_token
 from polefuse.config.revocations import Revocations
-from polefuse.server.admin.cluster_client import ClusterClient
-from polefuse.server.admin.site_status import fetch_site_summary
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
 
 
 @pytest.mark.processes

@@ -14,15 +14,15 @@ from msgspec.structs import replace
 
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal
-from polefuse.server.control import ChangeReply, WorkerChannel
-from tests.server.cluster import Cluster, wait_until
+from polefuse.server.runtime.control import ChangeReply, WorkerChannel
+from tests.support.process_cluster import Cluster, wait_until
 
 # Runs `polefuse`. While a file with one of two names is in the data directory, writes of the
 # configuration fail or stall.
 FAULTY_MAIN = """
 import errno, time
 from polefuse.cli.main import main
-from polefuse.server import configuration_store
+from polefuse.server.configuration import store as configuration_store
 replace_file = configuration_store.replace_file
 def replace_faulty_file(path, content):
     while path.with_name("stalled").exists():

@@ -5,13 +5,13 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
+from polefuse.admin.survival import forecast_losses
 from polefuse.config.topology import build_topology
-from polefuse.server.admin.survival import forecast_losses
-from polefuse.server.cores import measure_core_seconds
-from polefuse.server.rate_meter import RateMeter
-from tests.config.sites import build_test_site
-from tests.config.test_zones import build_zoned_nodes
-from tests.server.statuses import build_replica_status
+from polefuse.server.runtime.cores import measure_core_seconds
+from polefuse.server.runtime.rate_meter import RateMeter
+from tests.support.config.zones import build_zoned_nodes
+from tests.support.server.statuses import build_replica_status
+from tests.support.sites import build_test_site
 
 SITE = build_test_site(12, 1, build_zoned_nodes("abcabc", 1))
 

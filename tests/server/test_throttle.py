@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from polefuse.replication.worker_load import WorkerLoad
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.server.api.throttle import BackgroundThrottle
 
 

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from polefuse.config.site import Node
 from polefuse.errors import InputError
-from polefuse.server.sockets import get_listen_host
-from tests.server.cluster import START_TIMEOUT_S, Cluster, wait_until
+from polefuse.server.network.sockets import get_listen_host
+from tests.support.process_cluster import START_TIMEOUT_S, Cluster, wait_until
 
 HEALTH_REQUEST = b"GET /healthz HTTP/1.0\r\n\r\n"
 

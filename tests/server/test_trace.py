@@ -1,13 +1,13 @@
 import pytest
 
+from polefuse.admin.frame_traces import explain_frame
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.replication.interface import Decision
-from polefuse.replication.values import Owner
 from polefuse.results.tables import AbstainReason
-from polefuse.server.admin.frame_traces import explain_frame
-from polefuse.server.sector.collection import FrameCollection
-from polefuse.server.sector.frame_plan import FramePlan
-from polefuse.server.sector.trace import TRACED_FRAME_COUNT, FrameTrace, TraceRing
+from polefuse.sector.collection import FrameCollection
+from polefuse.sector.frame_plan import FramePlan
+from polefuse.sector.trace import TRACED_FRAME_COUNT, FrameTrace, TraceRing
+from polefuse.storage.values import Owner
 
 
 def record_frame(ring, frame, published_ms=41, author_node=0):

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES, MILLISECOND_NS
-from polefuse.server.native_ciphers import NativeCipher, Operation
+from polefuse.native.ciphers import NativeCipher, Operation
 from polefuse.server.transport.blocks import (
     COMPLETE,
     CONTENT_OFFSET,
@@ -78,7 +78,7 @@ def test_any_data_count_of_the_shards_restore_a_block(monkeypatch, size, has_ope
     content, key, data_count = random.randbytes(size), random.randbytes(16), -(-(size + 16) // 1151)
     sender = NativeCipher(key, Operation.ENCRYPT_GCM)
     if not has_openssl:
-        monkeypatch.setattr("polefuse.server.native_ciphers._openssl", None)
+        monkeypatch.setattr("polefuse.native.ciphers._openssl", None)
     receiver = NativeCipher(key, Operation.DECRYPT_GCM)
     packets = split_burst(seal_block(sender.handle, 1, 1, content, is_protected=True))
     assert len(packets[0]) + IP_UDP_HEADER_BYTES <= MAX_DATAGRAM_WIRE_BYTES

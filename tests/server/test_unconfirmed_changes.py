@@ -5,17 +5,17 @@ import shutil
 import pytest
 import typer
 
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.cluster_client import ClusterClient, ClusterError
+from polefuse.admin.proposer import ConfigurationProposer
+from polefuse.admin.rollout import roll_out_bundle
 from polefuse.cli import keys
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config import site_edits
 from polefuse.config.configuration import Configuration
 from polefuse.config.revisions import seal_revision
 from polefuse.config.votes import Proposal
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
-from polefuse.server.admin.proposer import ConfigurationProposer
-from polefuse.server.admin.rollout import roll_out_bundle
-from tests.server.cluster import Cluster, find_free_port
+from tests.support.process_cluster import Cluster, find_free_port
 
 pytestmark = pytest.mark.processes
 

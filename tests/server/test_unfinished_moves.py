@@ -6,12 +6,12 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.histories import HistoryOperator
 from polefuse.config import site_edits
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.admin.histories import HistoryOperator
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_histories import is_listening, restart_nodes
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
+from tests.support.server.histories import is_listening, restart_nodes
 
 pytestmark = pytest.mark.processes
 

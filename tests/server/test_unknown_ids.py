@@ -4,16 +4,16 @@ import shutil
 
 import pytest
 
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.cluster_client import ClusterClient
+from polefuse.admin.site_status import fetch_site_summary
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.cluster_client import ClusterClient
-from polefuse.server.admin.site_status import fetch_site_summary
-from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_configuration_rounds import change_budget
-from tests.server.test_given_up_epochs import write_intersection_table
-from tests.server.test_histories import restart_nodes
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
+from tests.support.process_cluster import Cluster, find_free_port, wait_until
+from tests.support.server.configuration_rounds import change_budget
+from tests.support.server.given_up_epochs import write_intersection_table
+from tests.support.server.histories import restart_nodes
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
 
 
 @pytest.mark.processes

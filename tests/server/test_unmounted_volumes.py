@@ -5,10 +5,10 @@ import shutil
 
 import pytest
 
-from polefuse.server.admin.cluster_client import ClusterClient
-from tests.server.cluster import Cluster, find_free_port
-from tests.server.test_key_accidents import add_token, fetch_token_statuses
-from tests.server.test_lost_changes import create_copies, install_copies, unmount_volumes
+from polefuse.admin.cluster_client import ClusterClient
+from tests.support.process_cluster import Cluster, find_free_port
+from tests.support.server.key_accidents import add_token, fetch_token_statuses
+from tests.support.server.lost_changes import create_copies, install_copies, unmount_volumes
 
 
 @pytest.mark.processes

@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.admin.histories import HistoryOperator
-from tests.config.sites import build_test_site
-from tests.server.cluster import Cluster, find_free_port
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.histories import HistoryOperator
+from tests.support.process_cluster import Cluster, find_free_port
+from tests.support.sites import build_test_site
 
 
 @pytest.mark.processes

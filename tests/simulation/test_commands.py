@@ -10,7 +10,7 @@ import urllib.request
 import psutil
 import pytest
 
-from tests.simulation.commands import (
+from tests.support.commands import (
     SMALL_SITE,
     is_running,
     run_command,

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from polefuse.simulation.real.ports import reserve_ports
-from tests.simulation.commands import (
+from tests.support.commands import (
     SMALL_SITE,
     assert_safety_promises,
     run_command,

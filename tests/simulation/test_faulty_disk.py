@@ -5,7 +5,6 @@ from random import Random
 
 import pytest
 
-from polefuse.replication.file_system import LocalFileSystem
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.real.faulty_disk import (
     DirectorySnapshot,
@@ -13,6 +12,7 @@ from polefuse.simulation.real.faulty_disk import (
     corrupt_files,
     drop_unsynced_bytes,
 )
+from polefuse.storage.file_system import LocalFileSystem
 
 TORN_VOTES = {b"ab" + old + new for old in (b"cd", b"Xd", b"cY", b"XY") for new in (b"", b"Z")}
 

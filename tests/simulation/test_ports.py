@@ -4,7 +4,7 @@ import pytest
 
 from polefuse.errors import InputError
 from polefuse.simulation.real import ports
-from tests.server import cluster
+from tests.support import process_cluster as cluster
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from tests.simulation.commands import (
+from tests.support.commands import (
     SMALL_SITE,
     assert_safety_promises,
     run_command,

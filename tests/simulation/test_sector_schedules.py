@@ -3,13 +3,13 @@
 import pytest
 
 from polefuse.constants import SECOND_NS
-from polefuse.replication import storage
-from polefuse.server.sector.settings import SectorSettings
+from polefuse.sector.settings import SectorSettings
 from polefuse.simulation.recording import expectations
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.sectors import Severity, find_violations, generate_scenario
 from polefuse.simulation.virtual.replica_process import ReplicaProcess
-from tests.replication.planted_faults import disable_witnesses
+from polefuse.storage import executor as storage
+from tests.support.replication.planted_faults import disable_witnesses
 
 
 def is_violated(promise, severity, **event_keys):

@@ -2,7 +2,7 @@ import pyarrow.compute as pc
 import pytest
 
 from polefuse.codec.bundle import load_bundle
-from tests.simulation.test_virtual_run import compute_report, record_tables
+from tests.support.simulation.virtual_run import compute_report, record_tables
 
 ROLLOUT = {"at_s": 1, "kind": "set_bundle", "bundle": "dense"}
 SCENARIO = {"duration_s": 10, "site": {"intersections": 2}}

@@ -1,40 +1,19 @@
 """The whole system in virtual time, on a site small enough for a test."""
 
-import contextlib
-
 import pyarrow.compute as pc
 import pytest
 
 from benchmarks.fault_cases import FaultCase, Schedule, list_cases
 from benchmarks.fault_matrix import build_document, evaluate_case
-from polefuse.evaluation.reading import open_directory
-from polefuse.evaluation.report import build_report
-from polefuse.simulation.preparation import load_inputs
-from polefuse.simulation.progress import ProgressDisplay
-from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.disk import InterruptibleDisk
-from polefuse.simulation.virtual.runner import VirtualRun, summarize_scenario
+from tests.support.simulation.virtual_run import (
+    ONE_INTERSECTION,
+    compute_report,
+    play_document,
+    record_tables,
+)
 
 CASES = {case.name: case for case in list_cases(Schedule(instant_count=1, steady_s=0), 4)}
-ONE_INTERSECTION = {"duration_s": 3, "site": {"intersections": 1}}
-
-
-@contextlib.contextmanager
-def play_document(document, output_directory=None, process_count=1):
-    scenario = parse_scenario(document)
-    run = VirtualRun(scenario, load_inputs(scenario), output_directory, process_count=process_count)
-    with contextlib.closing(run):
-        run.play_scenario(ProgressDisplay(is_quiet=True))
-        yield run
-
-
-def record_tables(document, output_directory, process_count=1):
-    with play_document(document, output_directory, process_count):
-        return {name: item.to_table() for name, item in open_directory(output_directory).items()}
-
-
-def compute_report(document):
-    return build_report(summarize_scenario(parse_scenario(document), process_count=1))
 
 
 @pytest.mark.parametrize("bundle", ["compact", "dense"])

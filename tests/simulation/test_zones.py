@@ -9,8 +9,8 @@ from polefuse.simulation.links import compute_link_state
 from polefuse.simulation.real.node_api import NodeApi
 from polefuse.simulation.scenario import WARM_UP_NS, KillNode
 from polefuse.simulation.scenario_file import parse_scenario
-from tests.simulation.commands import SMALL_SITE, start_command, wait_for_cluster, wait_until
-from tests.simulation.test_virtual_run import ONE_INTERSECTION, compute_report
+from tests.support.commands import SMALL_SITE, start_command, wait_for_cluster, wait_until
+from tests.support.simulation.virtual_run import ONE_INTERSECTION, compute_report
 
 CLUSTER = {"nodes": 6, "zones": 3, "zone_round_trip_ms": 10}
 KILL_ZONE = {"kind": "kill_zone", "zone": 1, "at_s": 1, "duration_s": 1, "disk": "power_loss"}

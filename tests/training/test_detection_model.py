@@ -8,11 +8,11 @@ from polefuse.codec.bundle import load_bundle, write_bundle
 from polefuse.codec.detection_tokens import build_detection_tokens
 from polefuse.training.detection_model import FieldVariances, draw_detections, fit_detection_model
 from polefuse.training.quality import measure_rate_noise
-from tests.pole.detectors import Detector, DetectorCluster, list_pedestrians
+from tests.support.pole.detectors import Detector, DetectorCluster, list_pedestrians
 
 
 def measure_granted_rates(bundle, monkeypatch):
-    monkeypatch.setattr("tests.sector.cluster.get_bundle", lambda _: bundle)
+    monkeypatch.setattr("tests.support.sector_cluster.get_bundle", lambda _: bundle)
     outcomes = DetectorCluster([[Detector(list_pedestrians)]]).run_frames(10)
     return {rate for outcome in outcomes for rate in outcome.tokens.rates.tolist()}
 

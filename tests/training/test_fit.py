@@ -11,7 +11,7 @@ from polefuse.training.fitting import fit_model
 from polefuse.training.label_file import write_label_file
 from polefuse.training.labels import UNLABELLED, concatenate_labelled_tokens
 from polefuse.training.quality import measure_rate_quality, transcode_tokens
-from tests.codec.recorded_tokens import record_tokens
+from tests.support.codec.recorded_tokens import record_tokens
 
 FITTING_SEED = 1_000_100
 

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from polefuse.errors import InputError
 from polefuse.training.label_file import VERSION_KEY, read_label_file, write_label_file
-from tests.codec.recorded_tokens import record_tokens
+from tests.support.codec.recorded_tokens import record_tokens
 
 COLUMNS = {
     "token": [[0.5] * 8, [1.0] * 8, [2.0] * 8],

@@ -4,7 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES, TOKENS_PER_POLE
-from polefuse.wire.body import assign_datagrams, parse_bodies, write_bodies
+from polefuse.wire.body import parse_bodies
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.index_code import (
     INVALID_CODE,
@@ -14,6 +14,7 @@ from polefuse.wire.index_code import (
 )
 from polefuse.wire.sizes import MAX_SUMMARY_BYTES, PROTECTION_REPEAT, compute_upload_wire_bytes
 from polefuse.wire.upload import list_uploads, seal_upload
+from tests.support.wire.bodies import NO_NAMED_TOKENS, convert_bytes, pack_bodies
 
 seeded = settings(derandomize=True, deadline=None, max_examples=150)
 index_lists = st.tuples(
@@ -22,27 +23,6 @@ index_lists = st.tuples(
 rates = st.sampled_from([3, 8, 80, 144, 256, 1024])
 protections = st.integers(0, PROTECTION_REPEAT)
 summaries = st.binary(max_size=MAX_SUMMARY_BYTES)
-NO_NAMED_TOKENS = np.zeros(TOKENS_PER_POLE, np.uint16)
-
-
-def convert_bytes(content):
-    return np.frombuffer(bytearray(content), np.uint8)
-
-
-def pack_bodies(indices, token_rates, wildcards, summary=b"", protection=0, byte_limit=10**6):
-    """Every byte of a token is its index."""
-    ordered, ordered_rates, counts = assign_datagrams(
-        np.array(indices, np.int64),
-        token_rates,
-        *wildcards,
-        len(summary),
-        protection,
-        byte_limit,
-        0,
-    )
-    codes = np.repeat(ordered, ordered_rates).astype(np.uint8)
-    buffer, offsets = write_bodies(ordered, ordered_rates, counts, codes, convert_bytes(summary))
-    return [part.tobytes() for part in np.split(buffer, offsets)[1:-1]]
 
 
 def parse_pole_bodies(bodies, token_rates, wildcards):

@@ -19,7 +19,7 @@ from polefuse.wire.grant import (
     parse_grant,
     unpack_grants,
 )
-from polefuse.wire.hello import Hello, parse_hello, seal_hello, verify_hello
+from polefuse.wire.hello import parse_hello, seal_hello, verify_hello
 from polefuse.wire.plan import MAX_HINT_BYTES, allocate_plan
 from polefuse.wire.upload import (
     FRAME_WINDOW,
@@ -32,11 +32,9 @@ from polefuse.wire.upload import (
     resolve_frame,
     seal_upload,
 )
+from tests.support.wire.datagrams import BOOT_ID, FRAME, HELLO, KEY, NODE, UPLOAD, UPLOAD_DATAGRAM
 
 seeded = settings(derandomize=True, deadline=None)
-KEY, BOOT_ID, FRAME, NODE = PoleKey(bytes(range(16))), 77, 18_000_000_005, 2
-UPLOAD = (2047, 62, True, b"tokens")
-HELLO = Hello(2**24 - 1, FRAME, BOOT_ID, b"hash", True, False)
 
 
 def read_upload(datagram, key=KEY, boot_id=BOOT_ID, current_frame=FRAME, node=NODE):
@@ -61,9 +59,6 @@ def read_downlink(datagram, key=KEY):
 
 def seal_grant(sealer, body=b"grant"):
     return sealer.seal_datagram(KEY, GRANT_TYPE, BOOT_ID, 9, 1, body)
-
-
-UPLOAD_DATAGRAM = seal_upload(KEY.derive_upload_cipher(BOOT_ID), FRAME, UPLOAD, NODE, True)
 
 
 @pytest.mark.parametrize(

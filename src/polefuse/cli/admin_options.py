@@ -8,11 +8,11 @@ from typing import Annotated
 
 import typer
 
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.cluster_client import ClusterError
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.cluster_client import ClusterError
 
 SiteOption = Annotated[
     Path, typer.Option("--site", envvar="POLEFUSE_SITE", help="Directory from `polefuse init`.")

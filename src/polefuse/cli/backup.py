@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from polefuse.server.backup import back_up_node
+from polefuse.backup.node_backup import back_up_node
 
 
 def run_command(

@@ -6,11 +6,11 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
+from polefuse.admin import rotation
 from polefuse.cli.admin_options import SiteOption, connect_administrator, report_progress
 from polefuse.config.access import create_token, hash_token
 from polefuse.config.site import MAX_NAME_LENGTH, Node
 from polefuse.errors import InputError
-from polefuse.server.admin import rotation
 
 command = typer.Typer(no_args_is_help=True)
 

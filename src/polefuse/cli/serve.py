@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from polefuse.errors import InputError
-from polefuse.server.supervisor import prepare_node, run_node
+from polefuse.server.runtime.supervisor import prepare_node, run_node
 
 
 def run_command(

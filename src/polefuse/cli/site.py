@@ -5,6 +5,9 @@ from typing import Annotated
 
 import typer
 
+from polefuse.admin.histories import DEFAULT_TIMEOUT_S, bootstrap_site
+from polefuse.admin.load_factors import measure_load_factors
+from polefuse.admin.rollout import roll_out_bundle
 from polefuse.cli import site_poles
 from polefuse.cli.admin_options import (
     SiteOption,
@@ -21,9 +24,6 @@ from polefuse.config.revisions import compute_checksum
 from polefuse.config.site import DEFAULT_PORT, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
-from polefuse.server.admin.histories import DEFAULT_TIMEOUT_S, bootstrap_site
-from polefuse.server.admin.load_factors import measure_load_factors
-from polefuse.server.admin.rollout import roll_out_bundle
 
 command = typer.Typer(no_args_is_help=True)
 command.add_typer(site_poles.command)
@@ -145,9 +145,9 @@ def set_bundle(
 ) -> None:
     """Roll out a model bundle. A pole keeps contributing with the previous one until it has it."""
     # Imported here because the other commands do not need Numba.
+    from polefuse.bundles.checks import validate_new_bundle
     from polefuse.codec.bundle import load_bundle
     from polefuse.codec.bundle_archive import pack_bundle
-    from polefuse.server.bundle_checks import validate_new_bundle
 
     validate_new_bundle(load_bundle(bundle))
     with connect_administrator(site) as administrator:

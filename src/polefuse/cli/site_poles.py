@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
+from polefuse.admin.cluster_client import ClusterError
 from polefuse.cli.admin_options import (
     SiteOption,
     change_site,
@@ -15,7 +16,6 @@ from polefuse.cli.admin_options import (
 from polefuse.config import pole_edits, site_edits
 from polefuse.config.site import Site
 from polefuse.errors import InputError
-from polefuse.server.admin.cluster_client import ClusterError
 
 command = typer.Typer()
 

@@ -9,9 +9,9 @@ import msgspec
 import typer
 from rich.cells import cell_len, set_cell_size
 
+from polefuse.admin.site_status import SiteSummary, fetch_site_summary
 from polefuse.cli.admin_options import SiteOption
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.server.admin.site_status import SiteSummary, fetch_site_summary
 
 _NODE_HEADERS = (
     "Node",

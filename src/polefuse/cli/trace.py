@@ -11,6 +11,7 @@ import typer
 from rich.console import Console
 from rich.table import Table
 
+from polefuse.admin.frame_traces import FrameExplanation, explain_frames, find_notable_frames
 from polefuse.cli.client_options import (
     FRAME_HELP,
     SiteOption,
@@ -24,7 +25,6 @@ from polefuse.client import Client, ServiceUnavailableError
 from polefuse.config.topology import SectorTopology
 from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.errors import InputError
-from polefuse.server.admin.frame_traces import FrameExplanation, explain_frames, find_notable_frames
 
 _STAGES = ("collect", "fuse", "commit", "publish")
 _REPLICA_COLUMNS = ("closed", "proposed", "decided", "published", "vote_write", "timer_lag")

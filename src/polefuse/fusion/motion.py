@@ -1,6 +1,6 @@
 """The motion filter of a slot: five interacting Kalman filters, one per kind of motion.
 
-docs/internals/fusion.md has the equations, and tests/fusion/reference_filter.py has them in
+docs/internals/fusion.md has the equations, and tests/support/fusion/reference_filter.py has them in
 plain NumPy.
 """
 

@@ -1,1 +1,1 @@
-"""The per-frame write-once register, its recovery and its storage."""
+"""The per-frame write-once register, its membership and its recovery."""

@@ -1,12 +1,12 @@
 """Converts a replica's durable state to and from the records of its vote log."""
 
-from polefuse.replication.acceptor import Acceptor
-from polefuse.replication.disk_losses import DiskLosses
-from polefuse.replication.epochs import EpochList
-from polefuse.replication.frame_set import FrameSet
+from polefuse.replication.consensus.acceptor import Acceptor
+from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.invariants import fail_invariant
-from polefuse.replication.learner import Learner
-from polefuse.replication.storage_requests import (
+from polefuse.replication.membership.epochs import EpochList
+from polefuse.replication.recovery.disk_losses import DiskLosses
+from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.requests import (
     EpochsRecord,
     FingerprintRecord,
     LogRecord,

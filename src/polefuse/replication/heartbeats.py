@@ -1,18 +1,18 @@
 """Exchanges the summaries from which replicas derive clock, fence, epochs and owner."""
 
-from polefuse.replication.acceptor import Acceptor
-from polefuse.replication.disk_losses import DiskLosses
-from polefuse.replication.fence import Fence
-from polefuse.replication.learner import Learner
+from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.consensus.acceptor import Acceptor
+from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.consensus.ownership import Ownership
 from polefuse.replication.limits import LIVE_FRAMES
-from polefuse.replication.membership import Membership
+from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.membership.group_view import Membership
+from polefuse.replication.membership.reconfiguration import Reconfigurer
 from polefuse.replication.messages import Echo, Heartbeat, Summary
 from polefuse.replication.outbox import Outbox
-from polefuse.replication.ownership import Ownership
-from polefuse.replication.reconfiguration import Reconfigurer
-from polefuse.replication.timeline import Timeline
-from polefuse.replication.witnesses import OutageWitnesses
-from polefuse.replication.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.recovery.disk_losses import DiskLosses
+from polefuse.replication.recovery.fence import Fence
+from polefuse.replication.recovery.witnesses import OutageWitnesses
 
 
 class Heartbeats:

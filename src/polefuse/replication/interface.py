@@ -5,9 +5,9 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from polefuse.replication.limits import MAX_FRAME
-from polefuse.replication.storage_requests import StorageRequest
-from polefuse.replication.values import Owner
+from polefuse.storage.limits import MAX_FRAME
+from polefuse.storage.requests import StorageRequest
+from polefuse.storage.values import Owner
 
 
 class Instant(NamedTuple):

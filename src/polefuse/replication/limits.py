@@ -12,7 +12,6 @@ from polefuse.constants import (
 )
 
 NEVER_NS: Final = 2**62
-MAX_FRAME: Final = 2**48
 
 # No vote precedes capture by more than this, which the fence's clock bound relies on.
 EARLIEST_VOTE_NS: Final = -FRAME_PERIOD_NS
@@ -62,9 +61,6 @@ RECOVERY_FLUSH_INTERVAL_NS: Final = SECOND_NS
 # Or at this interval, for results that the vote log lacks. A backup then lacks at most 3 s.
 UNLOGGED_FLUSH_INTERVAL_NS: Final = 1500 * MILLISECOND_NS
 MAX_UNSAVED_FRAMES: Final = 3 * SECOND_NS // FRAME_PERIOD_NS
-SEGMENT_FRAMES: Final = 4096
-MAX_READ_BYTES: Final = 256 * 1024
-MAX_READ_ENTRIES: Final = 256
 MAX_PEER_READ_BYTES: Final = 128 * 1024
 # Copied history is written in batches of this size, since each write takes two fsyncs.
 COPY_WRITE_BYTES: Final = 512 * 1024
@@ -78,6 +74,4 @@ assert PEER_CONTACT_TIMEOUT_NS + READ_HEDGE_NS < READ_TIMEOUT_NS
 SCRUB_PAUSE_PER_FRAME_NS: Final = SECOND_NS // 64
 # Each batch costs the worker several wake-ups, whatever its size.
 MAX_SCRUB_FRAMES: Final = 1024
-# A history process reads, sends and fsyncs this much at a time, so no vote waits behind more.
-BULK_BATCH_BYTES: Final = 1024 * 1024
 SEGMENT_RETRY_INTERVAL_NS: Final = 2 * SECOND_NS

@@ -5,8 +5,8 @@ from typing import Final
 
 import msgspec
 
-from polefuse.replication.storage_requests import NO_LOSSES, AcceptRecord, LossRecord
-from polefuse.replication.values import NO_FRAME, NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
+from polefuse.storage.requests import NO_LOSSES, AcceptRecord, LossRecord
+from polefuse.storage.values import NO_FRAME, NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):

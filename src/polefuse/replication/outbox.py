@@ -3,8 +3,8 @@
 from collections import deque
 from collections.abc import Iterable
 
-from polefuse.replication.epochs import EpochList
 from polefuse.replication.interface import Effects, PeerMessage
+from polefuse.replication.membership.epochs import EpochList
 from polefuse.replication.messages import Message, encode_message
 
 

@@ -7,38 +7,44 @@ import msgspec
 
 from polefuse.constants import FRAME_PERIOD_NS, PLAN_LEAD_FRAMES
 from polefuse.replication import messages
-from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.checkpoints import build_checkpoint, restore_records
-from polefuse.replication.commits import CommitReceiver
-from polefuse.replication.disk_losses import DiskLosses
-from polefuse.replication.epochs import EpochList, get_stored_outage
-from polefuse.replication.fence import Fence
+from polefuse.replication.clock.host_clock import HostClock
+from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.clock.timing import DISTANT_ROUND_TRIP_NS, FrameTiming
+from polefuse.replication.consensus.acceptor import Acceptor
+from polefuse.replication.consensus.commits import CommitReceiver
+from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.consensus.outages import OutageFiller
+from polefuse.replication.consensus.ownership import Ownership
+from polefuse.replication.consensus.proposer import Proposer
+from polefuse.replication.consensus.takeover import TakeoverScheduler
+from polefuse.replication.consensus.vote_writer import VoteWriter
 from polefuse.replication.heartbeats import Heartbeats
-from polefuse.replication.history_repair import HistoryCopier, Scrubber
-from polefuse.replication.history_sources import HistorySources
-from polefuse.replication.host_clock import HostClock
+from polefuse.replication.history.reader import Reader
+from polefuse.replication.history.repair import HistoryCopier, Scrubber
+from polefuse.replication.history.segment_copier import SegmentCopier
+from polefuse.replication.history.sources import HistorySources
 from polefuse.replication.interface import Effects, Instant, Permit, ReplicaStatus
-from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
     CHECKPOINT_SLACK_NS,
     DISK_RETRY_INTERVAL_NS,
     HEARTBEAT_INTERVAL_NS,
     HEARTBEAT_SLACK_NS,
-    MAX_FRAME,
     NEVER_NS,
     STARTUP_HEARTBEAT_INTERVAL_NS,
 )
-from polefuse.replication.membership import MutableMembership
-from polefuse.replication.outages import OutageFiller
+from polefuse.replication.load.overloads import OverloadRecord
+from polefuse.replication.load.worker_load import WorkerLoad
+from polefuse.replication.membership.epochs import EpochList, get_stored_outage
+from polefuse.replication.membership.group_view import MutableMembership
+from polefuse.replication.membership.reconfiguration import Reconfigurer
 from polefuse.replication.outbox import Outbox
-from polefuse.replication.overloads import OverloadRecord
-from polefuse.replication.ownership import Ownership
-from polefuse.replication.proposer import Proposer
-from polefuse.replication.reader import Reader
-from polefuse.replication.reconfiguration import Reconfigurer
-from polefuse.replication.segment_copier import SegmentCopier
+from polefuse.replication.recovery.disk_losses import DiskLosses
+from polefuse.replication.recovery.fence import Fence
+from polefuse.replication.recovery.witnesses import OutageWitnesses
 from polefuse.replication.status import StatusBuilder
-from polefuse.replication.storage_requests import (
+from polefuse.storage.limits import MAX_FRAME
+from polefuse.storage.requests import (
     FetchSegment,
     InstallSegment,
     LoadVotes,
@@ -48,10 +54,7 @@ from polefuse.replication.storage_requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.takeover import TakeoverScheduler
-from polefuse.replication.timeline import Timeline
-from polefuse.replication.timing import DISTANT_ROUND_TRIP_NS, FrameTiming
-from polefuse.replication.values import (
+from polefuse.storage.values import (
     LOST_OUTCOME,
     NO_HISTORY,
     Ballot,
@@ -61,9 +64,6 @@ from polefuse.replication.values import (
     Span,
     Value,
 )
-from polefuse.replication.vote_writer import VoteWriter
-from polefuse.replication.witnesses import OutageWitnesses
-from polefuse.replication.worker_load import WorkerLoad
 
 
 class Replica:

@@ -4,17 +4,18 @@ from collections.abc import Set
 from datetime import UTC, datetime
 
 from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
-from polefuse.replication.disk_losses import DiskLosses
-from polefuse.replication.fence import Fence
-from polefuse.replication.group_clock import MAX_STEP_NS
-from polefuse.replication.history_sources import HistorySources
+from polefuse.replication.clock.group_clock import MAX_STEP_NS
+from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.consensus.ownership import Ownership
+from polefuse.replication.history.sources import HistorySources
 from polefuse.replication.interface import PeerStatus, ReplicaStatus
-from polefuse.replication.learner import Learner
-from polefuse.replication.limits import LIVE_FRAMES, MAX_FRAME
-from polefuse.replication.membership import Membership
-from polefuse.replication.ownership import Ownership
-from polefuse.replication.reconfiguration import is_retired
-from polefuse.replication.timeline import Timeline
+from polefuse.replication.limits import LIVE_FRAMES
+from polefuse.replication.membership.group_view import Membership
+from polefuse.replication.membership.reconfiguration import is_retired
+from polefuse.replication.recovery.disk_losses import DiskLosses
+from polefuse.replication.recovery.fence import Fence
+from polefuse.storage.limits import MAX_FRAME
 
 
 class StatusBuilder:

@@ -1,1 +1,1 @@
-"""Sector pipeline, worker processes and the HTTP API."""
+"""A node: its processes, network, disk, configuration and HTTP API."""

@@ -4,8 +4,8 @@ import errno
 import os
 from random import Random
 
-from polefuse.replication.file_system import FileTimes
-from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
+from polefuse.storage.file_system import FileTimes
+from polefuse.storage.replica_directory import IDENTITY_FILE_NAME
 
 DiskSnapshot = dict[str, bytes]
 

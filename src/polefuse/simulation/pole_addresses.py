@@ -4,7 +4,7 @@ from typing import Any
 
 import msgspec
 
-from polefuse.server.sector.datagram_batch import ADDRESS_BYTES, iterate_entries, pack_entry
+from polefuse.sector.datagram_batch import ADDRESS_BYTES, iterate_entries, pack_entry
 
 
 def pack_uplink(datagram: bytes, address: int | str, arrival_ns: int) -> bytes:

@@ -8,8 +8,8 @@ from polefuse.codec.sensor_calibration import read_sensor_settings
 from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.planner.sector_planner import POLICY_NAMES
-from polefuse.server.network_warm_up import compile_network_kernels
-from polefuse.server.sector.warm_up import compile_kernels
+from polefuse.sector.warm_up import compile_kernels
+from polefuse.server.runtime.network_warm_up import compile_network_kernels
 from polefuse.simulation.compilation import compile_in_background
 from polefuse.simulation.nonlinear_encoder import NonlinearEncoder
 from polefuse.simulation.progress import ProgressDisplay

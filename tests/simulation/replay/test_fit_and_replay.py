@@ -16,8 +16,8 @@ from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.preparation import create_world, load_inputs
 from polefuse.simulation.scenario import CutPoles
 from polefuse.simulation.scenario_file import parse_scenario
-from tests.simulation.commands import run_command
-from tests.simulation.replay.recordings import POLES, SENSORS, edit_rows, write_recording
+from tests.support.commands import run_command
+from tests.support.simulation.recordings import POLES, SENSORS, edit_rows, write_recording
 
 
 def invoke_command(*arguments):

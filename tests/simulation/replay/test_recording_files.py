@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from polefuse.errors import InputError
 from polefuse.simulation.replay.files import load_recording
 from polefuse.simulation.scenario_file import load_scenario, parse_scenario
-from tests.simulation.replay.recordings import edit_rows, write_recording
+from tests.support.simulation.recordings import edit_rows, write_recording
 
 
 @pytest.fixture

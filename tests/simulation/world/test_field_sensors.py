@@ -11,7 +11,7 @@ from polefuse.simulation.world.sector_world import SectorWorld
 from polefuse.simulation.world.sensors.encoder import standardize_fields
 from polefuse.simulation.world.sensors.model import build_sensor_model
 from polefuse.simulation.world.sensors.state import FIRST_FALSE_PEDESTRIAN_KEY, NO_OBJECT
-from tests.simulation.world.scenes import (
+from tests.support.simulation.world_scenes import (
     POLE_COUNT,
     build_objects,
     observe_frames,

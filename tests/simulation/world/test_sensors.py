@@ -8,7 +8,7 @@ from scipy.stats import multivariate_normal, norm
 
 from polefuse.constants import BUS, CAR, PEDESTRIAN, TRUCK
 from polefuse.simulation.world.sensors.state import NO_OBJECT
-from tests.simulation.world.scenes import (
+from tests.support.simulation.world_scenes import (
     POLE_COUNT,
     build_objects,
     observe_scene,

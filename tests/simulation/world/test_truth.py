@@ -9,7 +9,7 @@ from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.grid import build_sector_layout
 from polefuse.simulation.world.hazards import compute_time_to_collision
 from polefuse.simulation.world.truth import build_truth
-from tests.simulation.world.scenes import build_objects
+from tests.support.simulation.world_scenes import build_objects
 
 
 def solve_time_to_collision(objects):

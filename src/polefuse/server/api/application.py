@@ -8,6 +8,7 @@ from typing import Final
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from polefuse.node_api.versions import VERSION_HEADERS
 from polefuse.server.api.authorization import PEER_ROLE, SECTOR_STREAM_PATH, SITE_PATH, Authorizer
 from polefuse.server.api.bundle_endpoints import BundleEndpoints
 from polefuse.server.api.node_endpoints import NodeEndpoints
@@ -15,7 +16,6 @@ from polefuse.server.api.responses import ApiError, UnknownIdError
 from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.dashboard.endpoints import DashboardEndpoints
-from polefuse.server.versions import VERSION_HEADERS
 
 # A configuration takes about 150 bytes per pole.
 _MAX_REQUEST_BYTES: Final = 64 << 20

@@ -6,9 +6,9 @@ from http import HTTPStatus
 
 from aiohttp import web
 
+from polefuse.bundles.store import BundleStore
 from polefuse.errors import InputError
 from polefuse.server.api.responses import ApiError, build_json_response
-from polefuse.server.bundle_store import BundleStore
 
 
 class BundleEndpoints:

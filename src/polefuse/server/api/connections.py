@@ -10,10 +10,10 @@ from typing import Final, cast
 
 from aiohttp import web
 
+from polefuse.logs import log_warning
 from polefuse.server.api.call_pacer import CallPacer
 from polefuse.server.api.responses import ApiError
 from polefuse.server.api.throttle import BackgroundThrottle
-from polefuse.server.logs import log_warning
 
 _MAX_AUTHENTICATED_COUNT: Final = 10_000
 _MAX_ANONYMOUS_COUNT: Final = 2048

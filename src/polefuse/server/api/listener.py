@@ -12,10 +12,10 @@ from typing import Final, cast
 
 from aiohttp import web
 
+from polefuse.logs import log_warning
 from polefuse.server.api.connections import CONNECTION_KEY, ApiConnection, ConnectionPool
 from polefuse.server.api.responses import ApiError
 from polefuse.server.api.throttle import BackgroundThrottle
-from polefuse.server.logs import log_warning
 
 _BACKLOG: Final = 4096
 _KEEPALIVE_TIMEOUT_S: Final = 300.0

@@ -14,7 +14,7 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from polefuse.constants import SECOND_NS
-from polefuse.server.status import LATENCY_BOUNDS_S, HostedSectorStatus, NodeStatus, WorkerStatus
+from polefuse.node_api.status import LATENCY_BOUNDS_S, HostedSectorStatus, NodeStatus, WorkerStatus
 
 METRICS_CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"
 _PREFIX: Final = "polefuse_"

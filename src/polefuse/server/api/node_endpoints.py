@@ -15,9 +15,9 @@ from polefuse.server.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from polefuse.server.api.openapi import Health, Revisions, build_openapi
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
-from polefuse.server.control import RequestKind, SupervisorChannel
-from polefuse.server.status_reporter import StatusReporter
-from polefuse.server.worker_configuration import WorkerConfiguration
+from polefuse.server.runtime.control import RequestKind, SupervisorChannel
+from polefuse.server.runtime.worker_configuration import WorkerConfiguration
+from polefuse.server.status.reporter import StatusReporter
 
 # The site's identity and the access revision, in each answer to a node.
 ACCESS_REVISION_HEADER: Final = "Polefuse-Access-Revision"

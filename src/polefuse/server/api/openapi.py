@@ -8,11 +8,11 @@ import msgspec
 from polefuse.config.configuration import SectorEpoch, SharedConfiguration
 from polefuse.config.topology import CentrePeriod, ReplicaUrl, SectorRoute, SiteTime, Topology
 from polefuse.config.votes import Proposal, Vote
+from polefuse.node_api.status import NodeStatus
 from polefuse.replication.interface import Permit
 from polefuse.results.row_records import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
 from polefuse.results.schema import Result
-from polefuse.server.sector.trace import FrameTrace
-from polefuse.server.status import NodeStatus
+from polefuse.sector.trace import FrameTrace
 
 
 class Error(msgspec.Struct):

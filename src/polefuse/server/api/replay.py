@@ -10,14 +10,14 @@ from typing import Final
 from aiohttp import web
 
 from polefuse.replication.interface import ReadAnswer, ReadStatus
-from polefuse.replication.limits import MAX_FRAME
-from polefuse.replication.values import Configuration
 from polefuse.results.rendering import format_result_event, render_result
 from polefuse.results.rows import decode_results_and_hazards
 from polefuse.results.tables import AbstainReason
+from polefuse.sector.settings import build_outage, decode_settings
 from polefuse.server.api.live_subscriber import format_gap_event
-from polefuse.server.sector.settings import build_outage, decode_settings
-from polefuse.server.sector_driver import SectorDriver
+from polefuse.server.runtime.sector_driver import SectorDriver
+from polefuse.storage.limits import MAX_FRAME
+from polefuse.storage.values import Configuration
 
 _RETRY_INTERVAL_S: Final = 1.0
 _COMMENT_INTERVAL_S: Final = 1.0

@@ -16,18 +16,19 @@ from polefuse.config.configuration import SectorEpoch
 from polefuse.config.topology import SectorRoute, SiteTime
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, REPLICA_COUNT
 from polefuse.replication.interface import Permit, ReadAnswer, ReadStatus
-from polefuse.replication.limits import LIVE_FRAMES, MAX_FRAME
+from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.results.rendering import render_result, render_results
 from polefuse.results.row_records import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
 from polefuse.results.row_stream import format_outcome_record
+from polefuse.sector.centres import find_centre_period
+from polefuse.sector.settings import decode_settings
 from polefuse.server.api.authorization import SCOPE_KEY, require_scope
 from polefuse.server.api.live_subscriber import LiveSubscriber
 from polefuse.server.api.replay import Replay, is_after_removal
 from polefuse.server.api.responses import ApiError, UnknownIdError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
-from polefuse.server.sector.centres import find_centre_period
-from polefuse.server.sector.settings import decode_settings
-from polefuse.server.sector_driver import SectorDriver
+from polefuse.server.runtime.sector_driver import SectorDriver
+from polefuse.storage.limits import MAX_FRAME
 
 _EVENT_STREAM_HEADERS: Final = {
     "Content-Type": "text/event-stream",

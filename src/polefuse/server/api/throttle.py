@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Final
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
-from polefuse.replication.worker_load import WorkerLoad
+from polefuse.replication.load.worker_load import WorkerLoad
 
 _SLICE_NS: Final = MILLISECOND_NS // 2
 # Unused time is kept for this long. It also bounds each pause, so that every task is answered.

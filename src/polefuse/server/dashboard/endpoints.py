@@ -21,9 +21,9 @@ from polefuse.constants import (
     TOKENS_PER_POLE,
 )
 from polefuse.fusion.publication import PUBLISHED_RADIUS_M
-from polefuse.replication.timing import MAX_ROUND_TRIP_NS
+from polefuse.node_api.status import LATENCY_BOUNDS_S, MAX_CLOCK_OFFSET_MS
+from polefuse.replication.clock.timing import MAX_ROUND_TRIP_NS
 from polefuse.results.tables import DEFAULT_ALARM_THRESHOLD
-from polefuse.server.status import LATENCY_BOUNDS_S, MAX_CLOCK_OFFSET_MS
 
 _CONTENT_TYPES: Final = {
     ".css": "text/css",

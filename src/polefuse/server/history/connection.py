@@ -11,8 +11,8 @@ from typing import Annotated, Final, TypeVar
 import msgspec
 
 from polefuse.config.certificates import format_peer_name
-from polefuse.replication.limits import MAX_FRAME
-from polefuse.server.peer_listener import HISTORY_PREAMBLE
+from polefuse.server.network.peer_listener import HISTORY_PREAMBLE
+from polefuse.storage.limits import MAX_FRAME
 
 _TIMEOUT_S: Final = 10.0
 # A timeout covers a whole call, so a message is sent in slices of one TLS record.

@@ -14,14 +14,6 @@ from typing import Final, NamedTuple
 
 from polefuse.config.site import Node
 from polefuse.constants import PEER_PROTOCOL_VERSION
-from polefuse.replication.history_files import HistoryFiles
-from polefuse.replication.limits import SEGMENT_FRAMES
-from polefuse.replication.replica_directory import ReplicaDirectory, ReplicaLocation
-from polefuse.replication.segment_staging import read_batch, stage_segment
-from polefuse.replication.storage_requests import FetchSegment, ScrubHistory, StorageCompletion
-from polefuse.replication.values import NO_HISTORY, HistoryEntry
-from polefuse.server.credentials import Credentials
-from polefuse.server.environment import NodeEnvironment
 from polefuse.server.history.connection import (
     BatchRequest,
     HistoryConnection,
@@ -29,7 +21,15 @@ from polefuse.server.history.connection import (
     open_connection,
 )
 from polefuse.server.history.pacer import Pacer
-from polefuse.server.tls import TlsContexts
+from polefuse.server.network.credentials import Credentials
+from polefuse.server.network.tls import TlsContexts
+from polefuse.server.runtime.environment import NodeEnvironment
+from polefuse.storage.history_files import HistoryFiles
+from polefuse.storage.limits import SEGMENT_FRAMES
+from polefuse.storage.replica_directory import ReplicaDirectory, ReplicaLocation
+from polefuse.storage.requests import FetchSegment, ScrubHistory, StorageCompletion
+from polefuse.storage.segment_staging import read_batch, stage_segment
+from polefuse.storage.values import NO_HISTORY, HistoryEntry
 
 # Scrubbing a byte takes this share of the CPU time of sending it.
 _SCRUB_COST: Final = 0.25

@@ -18,11 +18,11 @@ import psutil
 
 from polefuse.config.site import Node
 from polefuse.errors import InputError
-from polefuse.replication.storage_requests import FetchSegment, StorageCompletion
-from polefuse.server.environment import NodeEnvironment
+from polefuse.logs import abort_worker, configure_logging, log_error, log_warning
 from polefuse.server.history.jobs import JobExecutor, RequestJob, ServeJob
 from polefuse.server.history.pacer import Pacer
-from polefuse.server.logs import abort_worker, configure_logging, log_error, log_warning
+from polefuse.server.runtime.environment import NodeEnvironment
+from polefuse.storage.requests import FetchSegment, StorageCompletion
 
 _RECEIVE_BYTES: Final = 16 << 10
 _LOWEST_IO_PRIORITY: Final = 7

@@ -11,8 +11,8 @@ import numpy as np
 
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import inline_kernel, kernel
-from polefuse.server.native_ciphers import Bytes, decrypt_gcm, encrypt_gcm
-from polefuse.server.sector.datagram_batch import write_bytes
+from polefuse.native.ciphers import Bytes, decrypt_gcm, encrypt_gcm
+from polefuse.sector.datagram_batch import write_bytes
 from polefuse.server.transport.erasure_code import MAX_SHARD_COUNT, compute_parity, restore_data
 from polefuse.wire.crypto import FULL_TAG_BYTES
 

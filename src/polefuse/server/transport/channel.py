@@ -10,8 +10,8 @@ from typing import Final, NamedTuple
 import msgspec
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
+from polefuse.native.ciphers import NativeCipher, Operation
 from polefuse.replication.limits import NEVER_NS
-from polefuse.server.native_ciphers import NativeCipher, Operation
 from polefuse.server.transport.blocks import (
     CONTENT_OFFSET,
     FORGED,

@@ -8,15 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.histories import HistoryOperator
 from polefuse.codec.bundle import ModelBundle
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordWriter
-from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.admin.histories import HistoryOperator
-from polefuse.server.supervisor import raise_descriptor_limit
+from polefuse.server.runtime.supervisor import raise_descriptor_limit
 from polefuse.simulation.errors import InvalidRunError
 from polefuse.simulation.faults import list_node_faults
 from polefuse.simulation.preparation import create_world

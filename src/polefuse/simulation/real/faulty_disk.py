@@ -14,12 +14,12 @@ from random import Random
 import numpy as np
 
 from polefuse.constants import SECOND_NS
-from polefuse.replication.direct_writer import DirectWriter
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.open_directory import OpenDirectory
-from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
-from polefuse.replication.vote_log import VOTE_FILE_PREFIX
 from polefuse.simulation.faults import NodeFaults
+from polefuse.storage.direct_writer import DirectWriter
+from polefuse.storage.file_system import LocalFileSystem
+from polefuse.storage.open_directory import OpenDirectory
+from polefuse.storage.replica_directory import IDENTITY_FILE_NAME
+from polefuse.storage.vote_log import VOTE_FILE_PREFIX
 
 # While a file has unsynced bytes, this subdirectory holds a symbolic link of the same name whose
 # target is the synced size. Creating a link is atomic, so SIGKILL cannot leave a partial marker.

@@ -16,15 +16,15 @@ from random import Random
 from polefuse.codec.bundle import load_bundle
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import SECOND_NS
-from polefuse.replication.file_system import LocalFileSystem
-from polefuse.server.environment import NodeEnvironment
-from polefuse.server.network_warm_up import compile_network_kernels
-from polefuse.server.sector.warm_up import compile_kernels
-from polefuse.server.supervisor import run_node
+from polefuse.sector.warm_up import compile_kernels
+from polefuse.server.runtime.environment import NodeEnvironment
+from polefuse.server.runtime.network_warm_up import compile_network_kernels
+from polefuse.server.runtime.supervisor import run_node
 from polefuse.server.transport.channel import Burst
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
 from polefuse.simulation.real.fault_board import FaultBoard
 from polefuse.simulation.real.faulty_disk import FaultyFileSystem
+from polefuse.storage.file_system import LocalFileSystem
 
 
 class FaultyEnvironment(NodeEnvironment):

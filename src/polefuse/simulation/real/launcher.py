@@ -11,7 +11,7 @@ from polefuse.config.site import Site
 from polefuse.config.site_directory import write_site_directory
 from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
 from polefuse.evaluation.records import RecordWriter
-from polefuse.server.supervisor import raise_descriptor_limit
+from polefuse.server.runtime.supervisor import raise_descriptor_limit
 from polefuse.simulation.faults import FaultSchedule
 from polefuse.simulation.links import list_link_events
 from polefuse.simulation.output_directory import CLUSTER_FILE_NAME

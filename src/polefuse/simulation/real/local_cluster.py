@@ -14,11 +14,11 @@ from random import Random
 
 import psutil
 
+from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.histories import bootstrap_site
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.admin.histories import bootstrap_site
-from polefuse.server.status import NodeStatus
+from polefuse.node_api.status import NodeStatus
 from polefuse.simulation.errors import InvalidRunError
 from polefuse.simulation.faults import NodeFaults, list_node_faults
 from polefuse.simulation.links import compute_link_state, list_link_events

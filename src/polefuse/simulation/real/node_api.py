@@ -12,10 +12,10 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from polefuse.admin.cluster_client import build_proof_header
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import SECOND_NS
-from polefuse.server.admin.cluster_client import build_proof_header
-from polefuse.server.status import NodeStatus
+from polefuse.node_api.status import NodeStatus
 
 _TIMEOUT_S = 0.5
 _CLOCK_MEASUREMENT_S = 3.2

@@ -2,10 +2,10 @@
 
 import time
 
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.rollout import upload_bundle
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import SECOND_NS
-from polefuse.server.admin.administrator import Administrator
-from polefuse.server.admin.rollout import upload_bundle
 from polefuse.simulation.sector_context import SectorContext
 
 

@@ -8,18 +8,7 @@ from random import Random
 from typing import Final
 
 from polefuse.constants import SECOND_NS
-from polefuse.replication.copy_detection import RESTORED_MARKER_NAME
 from polefuse.replication.interface import Permit, ReadStatus
-from polefuse.replication.replica_directory import ReplicaLocation
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import (
-    EpochsRecord,
-    LogRecord,
-    ManifestRecord,
-    WriteHistory,
-    WriteVotes,
-)
-from polefuse.replication.values import Configuration, Epoch, HistoryEntry
 from polefuse.simulation.memory_disk import DiskSnapshot, MemoryDisk
 from polefuse.simulation.schedules.checkers import find_violations
 from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
@@ -32,6 +21,17 @@ from polefuse.simulation.schedules.schedule import (
     draw_duration_ns,
 )
 from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME, Trace
+from polefuse.storage.copy_detection import RESTORED_MARKER_NAME
+from polefuse.storage.executor import Storage
+from polefuse.storage.replica_directory import ReplicaLocation
+from polefuse.storage.requests import (
+    EpochsRecord,
+    LogRecord,
+    ManifestRecord,
+    WriteHistory,
+    WriteVotes,
+)
+from polefuse.storage.values import Configuration, Epoch, HistoryEntry
 
 _FOREIGN_FRAME_COUNT: Final = 300
 _STORAGE_DELAY_NS: Final = 2 * SECOND_NS

@@ -8,9 +8,8 @@ from msgspec.structs import replace
 
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.replication.interface import Permit, ReadAnswer, ReplicaStatus
-from polefuse.replication.limits import LIVE_FRAMES, MAX_READ_ENTRIES
+from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.replication.messages import decode_message
-from polefuse.replication.values import Configuration
 from polefuse.simulation.memory_disk import DiskSnapshot
 from polefuse.simulation.schedules.environment import Environment, ObservedDisk
 from polefuse.simulation.schedules.node import NodeProcess
@@ -24,6 +23,8 @@ from polefuse.simulation.schedules.schedule import (
     draw_duration_ns,
 )
 from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME, Trace, get_frame
+from polefuse.storage.limits import MAX_READ_ENTRIES
+from polefuse.storage.values import Configuration
 
 CONVERGENCE_TIMEOUT_NS: Final = 30 * SECOND_NS
 HISTORY_ID: Final = 1

@@ -19,14 +19,14 @@ from polefuse.replication.interface import (
     ReadAnswer,
     ReplicaStatus,
 )
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.replica import Replica
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import Lane, StorageCompletion, StorageRequest
-from polefuse.replication.values import Configuration, Owner
-from polefuse.replication.worker_load import WorkerLoad
 from polefuse.simulation.schedules.environment import Environment, ObservedDisk, ProcessKilledError
 from polefuse.simulation.schedules.schedule import FaultKind, draw_duration_ns
 from polefuse.simulation.schedules.trace import FIRST_FRAME, Delivery, Reread
+from polefuse.storage.executor import Storage
+from polefuse.storage.requests import Lane, StorageCompletion, StorageRequest
+from polefuse.storage.values import Configuration, Owner
 
 _EARLIEST_CLOSE_NS: Final = 40 * MILLISECOND_NS
 _FUSION_RANGE_MS: Final = (2, 20)

@@ -5,9 +5,9 @@ from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
 from polefuse.constants import FRAME_PERIOD_NS
-from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.interface import Decision, ReadAnswer, ReplicaStatus
 from polefuse.simulation.schedules.schedule import Schedule
+from polefuse.storage.frame_set import FrameSet
 
 # Simulated time 0 is the capture time of this frame, at which the site begins.
 FIRST_FRAME: Final = 18_000_000_000

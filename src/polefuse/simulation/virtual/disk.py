@@ -4,10 +4,10 @@ import errno
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import Lane, StorageCompletion, StorageRequest
 from polefuse.simulation.memory_disk import MemoryDisk
 from polefuse.simulation.scheduler import Scheduler
+from polefuse.storage.executor import Storage
+from polefuse.storage.requests import Lane, StorageCompletion, StorageRequest
 
 _FSYNC_NS = 2_400_000
 _READ_NS = 300_000

@@ -7,15 +7,15 @@ from typing import Any, Protocol, TypeVarTuple
 
 from polefuse.constants import MILLISECOND_NS
 from polefuse.replication.interface import Effects, Instant
-from polefuse.replication.storage_requests import StorageCompletion
-from polefuse.replication.values import Owner
-from polefuse.server.sector.replica import SectorReplica
-from polefuse.server.sector.settings import SectorSettings
+from polefuse.sector.replica import SectorReplica
+from polefuse.sector.settings import SectorSettings
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.pole_addresses import pack_uplink, unpack_downlink
 from polefuse.simulation.scheduler import NEVER_NS, Scheduler
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.virtual.disk import InterruptibleDisk, StorageQueues
+from polefuse.storage.requests import StorageCompletion
+from polefuse.storage.values import Owner
 
 Arguments = TypeVarTuple("Arguments")
 Datagrams = list[tuple[bytes, Any]]  # payload, pole row

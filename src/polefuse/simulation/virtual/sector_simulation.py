@@ -7,7 +7,7 @@ from polefuse.constants import SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.pole.encoder import EncoderOutput
 from polefuse.replication.interface import Effects, Permit
-from polefuse.server.sector.settings import SectorSettings, build_sector_settings
+from polefuse.sector.settings import SectorSettings, build_sector_settings
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.memory_disk import DiskSnapshot
 from polefuse.simulation.pole_fleet import PoleFleet

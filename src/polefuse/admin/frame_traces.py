@@ -1,0 +1,148 @@
+"""Merges the replicas' traces of a frame, and names the cause of a delay or an abstain."""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from typing import Final
+
+import msgspec
+
+from polefuse.client.connection import TRANSIENT_ERRORS, Connection, ServiceUnavailableError
+from polefuse.config.topology import ReplicaUrl
+from polefuse.sector.trace import FrameTrace
+
+# A stage that takes longer than this is named as a cause.
+_SLOW_STAGE_MS: Final = 25
+_SLOW_PLANNED_CLOSE_MS: Final = 75
+_ABSTAIN_CAUSES: Final = {
+    "no_evidence": "no usable upload from their poles for three frames",
+    "failover": "a standby decided the frame without its uploads",
+    "overload": "the worker had no time to fuse the frame",
+    "outage": "no two replicas could vote in time",
+}
+
+
+class FrameExplanation(msgspec.Struct, frozen=True):
+    """The way of a frame's first copy. The four stages add up to latency_ms."""
+
+    sector: int
+    frame: int
+    owner_node: int | None
+    author_node: int | None
+    latency_ms: float | None  # None if no replica that answered has streamed the frame
+    stages_ms: dict[str, float]  # collect, fuse, commit, publish; empty without the author's trace
+    causes: list[str]
+    traces: dict[int, FrameTrace]  # by node
+
+
+def explain_frame(sector: int, frame: int, traces: Mapping[int, FrameTrace]) -> FrameExplanation:
+    """Merge the traces of frame, which are by node."""
+    streamed = [trace for trace in traces.values() if trace.published_ms is not None]
+    if not streamed:
+        causes = ["no replica that answered learned the frame in time to stream it"]
+        return FrameExplanation(sector, frame, None, None, None, {}, causes, dict(traces))
+    first = min(streamed, key=lambda trace: trace.published_ms or 0.0)
+    owner = next((trace.owner_node for trace in streamed if trace.owner_node is not None), None)
+    author, stages_ms, causes = first.author_node, {}, []
+    if owner is None:
+        causes.append("the frame had no plan, because an earlier frame was not decided in time")
+    elif author not in (None, owner):
+        causes.append(f"node {author} took over: {_describe_owner(owner, traces.get(owner))}")
+    if author is not None and author in traces:
+        stages_ms = _compute_stages_ms(traces[author], first)
+    if author is not None and stages_ms:
+        causes += _describe_slow_stages(author, stages_ms, traces)
+    elif author is not None:
+        causes.append(f"the stages are unknown, because node {author} is down or has restarted")
+    causes += [
+        f"{count} abstained ({reason}): {_ABSTAIN_CAUSES.get(reason, 'see the result')}"
+        for reason, count in first.abstain_counts.items()
+    ]
+    latency_ms = first.published_ms
+    return FrameExplanation(sector, frame, owner, author, latency_ms, stages_ms, causes, {**traces})
+
+
+def _compute_stages_ms(author: FrameTrace, first: FrameTrace) -> dict[str, float]:
+    ends_ms = author.closed_ms, author.proposed_ms, first.decided_ms, first.published_ms
+    stages_ms, start_ms = {}, 0.0
+    for name, end_ms in zip(("collect", "fuse", "commit", "publish"), ends_ms, strict=True):
+        if end_ms is None:
+            return {}
+        stages_ms[name], start_ms = round(end_ms - start_ms, 1), end_ms
+    return stages_ms
+
+
+def _describe_owner(node: int, trace: FrameTrace | None) -> str:
+    if trace is None or trace.published_ms is None:
+        return f"node {node} has no record of the frame, so it was down, paused or cut off"
+    if (lag_ms := trace.timer_lag_ms or 0) > _SLOW_STAGE_MS:
+        return f"the worker on node {node} ran {lag_ms:.0f} ms behind its timers"
+    if trace.proposed_ms is None:
+        return f"node {node} had not closed the frame"
+    if (write_ms := trace.vote_write_ms or 0) > _SLOW_STAGE_MS:
+        return f"the disk of node {node} took {write_ms:.0f} ms for a vote"
+    return f"node {node} proposed at {trace.proposed_ms:.0f} ms and got no quorum in time"
+
+
+def _describe_slow_stages(
+    author: int, stages_ms: Mapping[str, float], traces: Mapping[int, FrameTrace]
+) -> list[str]:
+    trace, causes = traces[author], []
+    if (planned_ms := trace.planned_close_ms or 0) > _SLOW_PLANNED_CLOSE_MS:
+        causes.append(f"the plan expected uploads until {planned_ms:.0f} ms")
+    wait_ms = stages_ms["collect"] - planned_ms
+    if trace.owner_node == author and wait_ms > _SLOW_STAGE_MS:
+        cause = "uploads were slow or lost"
+        if (trace.timer_lag_ms or 0) > wait_ms / 2:
+            cause = f"the worker on node {author} ran behind its timers"
+        elif trace.missing_receiver_node is not None:
+            cause = f"no upload came through node {trace.missing_receiver_node}"
+        causes.append(f"closed {wait_ms:.0f} ms after the plan: {cause}")
+    if stages_ms["fuse"] > _SLOW_STAGE_MS:
+        causes.append(f"fusion on node {author} took {stages_ms['fuse']:.0f} ms")
+    if (commit_ms := stages_ms["commit"]) > _SLOW_STAGE_MS:
+        delays = [(commit_ms / 2, "the network between the replicas was slow, or a voter failed")]
+        for node, item in traces.items():
+            delays.append((item.vote_write_ms or 0, f"the disk of node {node} was slow"))
+            delays.append((item.timer_lag_ms or 0, f"the worker on node {node} was busy"))
+        causes.append(f"the votes took {commit_ms:.0f} ms: {max(delays)[1]}")
+    if stages_ms["publish"] > _SLOW_STAGE_MS:
+        causes.append(f"sending to subscribers took {stages_ms['publish']:.0f} ms")
+    return causes
+
+
+async def _fetch_traces(
+    connection: Connection, sector: int, replicas: Sequence[ReplicaUrl], query: str
+) -> dict[int, dict[int, FrameTrace]]:
+    """Return the traces that match query by frame and node, from the replicas that answer."""
+    traces: dict[int, dict[int, FrameTrace]] = defaultdict(dict)
+
+    async def fetch_from_replica(replica: ReplicaUrl) -> bool:
+        with contextlib.suppress(*TRANSIENT_ERRORS):
+            body = await connection.fetch_body(f"{replica.url}/v1/sectors/{sector}/trace?{query}")
+            for trace in msgspec.json.decode(body, type=list[FrameTrace]):
+                traces[trace.frame][replica.node] = trace
+            return True
+        return False
+
+    if not any(await asyncio.gather(*map(fetch_from_replica, replicas))):
+        raise ServiceUnavailableError(f"none of the replicas of sector {sector} answered")
+    return traces
+
+
+async def find_notable_frames(
+    connection: Connection, sector: int, replicas: Sequence[ReplicaUrl], min_latency_ms: int
+) -> list[int]:
+    """Return the newest frames that any of replicas reports as slow, taken over or abstaining."""
+    query = f"min_latency_ms={min_latency_ms}"
+    return sorted(await _fetch_traces(connection, sector, replicas, query))
+
+
+async def explain_frames(
+    connection: Connection, sector: int, replicas: Sequence[ReplicaUrl], frames: Sequence[int]
+) -> list[FrameExplanation]:
+    """Return the explanations of those of frames that any of replicas has traced."""
+    query = "frames=" + ",".join(map(str, frames))
+    traces = await _fetch_traces(connection, sector, replicas, query) if frames else {}
+    return [explain_frame(sector, frame, traces[frame]) for frame in sorted(traces)]

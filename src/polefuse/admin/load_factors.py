@@ -1,0 +1,35 @@
+"""Measurement of the sectors' relative CPU use, by which a rebalance weighs them."""
+
+import statistics
+import time
+from typing import Final
+
+from polefuse.admin.administrator import Administrator
+from polefuse.admin.cluster_client import ClusterError
+
+_MIN_MEASUREMENT_S: Final = 2.0
+
+
+def measure_load_factors(administrator: Administrator, duration_s: float) -> dict[int, float]:
+    """Return by sector ID the CPU time per pole over duration_s, relative to the mean."""
+    site, start = administrator.site, administrator.fetch_view()
+    time.sleep(max(duration_s, _MIN_MEASUREMENT_S))
+    end = administrator.fetch_view()
+    sectors = [sector for sector in site.sectors if sector.intersections]
+    loads = dict.fromkeys((sector.id for sector in sectors), 0.0)
+    for sector in sectors:
+        for replica in sector.replicas:
+            before = start.get_sector_status(replica.node, sector.id)
+            after = end.get_sector_status(replica.node, sector.id)
+            if (
+                before is None
+                or after is None
+                or after.serving.busy_seconds <= before.serving.busy_seconds
+            ):
+                name = site.get_node(replica.node).name
+                raise ClusterError(f"cannot measure load while node {name} is down")
+            loads[sector.id] += (after.serving.busy_seconds - before.serving.busy_seconds) / len(
+                sector.poles
+            )
+    mean_load = statistics.fmean(loads.values())
+    return {sector: round(load / mean_load, 3) for sector, load in loads.items()}

@@ -1,0 +1,1 @@
+"""Backups of a node's data directory."""

@@ -1,0 +1,1 @@
+"""The model bundles that a node or a site directory holds."""

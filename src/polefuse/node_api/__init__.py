@@ -1,0 +1,1 @@
+"""The HTTP bodies and headers that nodes and administrators share."""

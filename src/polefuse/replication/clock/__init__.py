@@ -1,0 +1,1 @@
+"""The group clock, and the timeouts of the frame path."""

@@ -1,0 +1,1 @@
+"""The Paxos roles that decide each frame."""

@@ -1,0 +1,302 @@
+"""The Paxos acceptor of all registers of one sector."""
+
+from typing import Final
+
+from polefuse.constants import PLAN_HORIZON_FRAMES
+from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.consensus.vote_writer import VoteWriter
+from polefuse.replication.consensus.voters import Voters, compute_vote_weight
+from polefuse.replication.invariants import fail_invariant
+from polefuse.replication.limits import (
+    CACHED_FRAMES,
+    EARLIEST_VOTE_NS,
+    EPOCH_LEAD_FRAMES,
+    ROUND_TIMEOUT_NS,
+)
+from polefuse.replication.load.overloads import OverloadRecord
+from polefuse.replication.membership.group_view import Membership
+from polefuse.replication.messages import (
+    Accept,
+    Accepted,
+    Message,
+    Prepare,
+    Promise,
+    Reject,
+    Seal,
+    Sealed,
+)
+from polefuse.replication.outbox import Outbox
+from polefuse.replication.recovery.disk_losses import DiskLosses
+from polefuse.replication.recovery.fence import Fence
+from polefuse.storage.requests import AcceptRecord, LogRecord, PromiseRecord, SealRecord
+from polefuse.storage.values import Ballot, Epoch, Span
+
+_MAX_PROMISE_COUNT: Final = 128
+# By this age, the live stream has passed a paused frame.
+_PAUSED_VOTE_DELAY_NS: Final = 2 * ROUND_TIMEOUT_NS
+# The start, the stop and the ballot of a record, and the record.
+_Vote = tuple[int, int, Ballot, PromiseRecord | AcceptRecord]
+
+
+def _build_vote(record: PromiseRecord | AcceptRecord) -> _Vote:
+    frames = record.span if isinstance(record, AcceptRecord) else record
+    return frames.start, frames.stop, record.ballot, record
+
+
+class Acceptor:
+    """Keeps each vote until its frames are in the history files."""
+
+    def __init__(
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        fence: Fence,
+        learner: Learner,
+        writer: VoteWriter,
+        losses: DiskLosses,
+        overloads: OverloadRecord,
+    ) -> None:
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
+        self._fence = fence
+        self._learner = learner
+        self._writer = writer
+        self._losses = losses
+        self._overloads = overloads
+        self._votes: list[_Vote] = []
+        self._vote_stop = 0  # No vote covers this frame or a later one.
+        self._sealed_frame: int | None = None
+        self._sealed_members: tuple[int, ...] = ()
+
+    def restore_record(self, record: PromiseRecord | AcceptRecord | SealRecord) -> None:
+        """Adopt a record of the vote log."""
+        if isinstance(record, SealRecord):
+            self._sealed_frame, self._sealed_members = record.frame, record.members
+        else:
+            self._add_vote(_build_vote(record))
+
+    def list_records(self) -> list[LogRecord]:
+        """Return the records from which restore_record rebuilds this state."""
+        records: list[LogRecord] = [record for *_, record in self._votes]
+        if (sealed_frame := self.get_sealed_frame()) is not None:
+            records.append(SealRecord(sealed_frame, self._sealed_members))
+        return records
+
+    def list_accepted_spans(self) -> list[Span]:
+        """Return the accepted values of single frames."""
+        return [
+            record.span
+            for start, stop, _, record in self._votes
+            if stop == start + 1 and isinstance(record, AcceptRecord)
+        ]
+
+    def has_accepted(self, span: Span) -> bool:
+        """Return whether the newest vote on the single frame of span holds its value."""
+        if span.start < self._vote_stop and span.stop == span.start + 1:
+            for start, _, _, record in reversed(self._votes):
+                if start == span.start and isinstance(record, AcceptRecord):
+                    return record.span == span
+        return False
+
+    def get_sealed_frame(self) -> int | None:
+        """Return the undecided frame that may decide a new epoch."""
+        frame = self._sealed_frame
+        if frame is not None and (
+            frame in self._learner.known
+            or self._membership.epochs.items[-1].first_frame >= frame + EPOCH_LEAD_FRAMES
+        ):
+            self._sealed_frame = None
+        return self._sealed_frame
+
+    def get_sealed_members(self) -> tuple[int, ...]:
+        """Return the members of the epoch that the sealed frame may decide."""
+        return () if self.get_sealed_frame() is None else self._sealed_members
+
+    def list_seals(self) -> list[SealRecord]:
+        """Return the seals of unknown frames that this replica and its reachable peers hold."""
+        seals = [(self.get_sealed_frame(), self._sealed_members)]
+        for summary in self._membership.get_current_summaries().values():
+            seals.append((summary.sealed_frame, summary.sealed_members))
+        return [
+            SealRecord(frame, members)
+            for frame, members in seals
+            if frame is not None and frame not in self._learner.known
+        ]
+
+    def find_voters(self, epoch: Epoch) -> Voters:
+        """Return the voters of the frames of epoch."""
+        return self._membership.find_voters(epoch, self.get_sealed_members())
+
+    def receive_prepare(self, node: int, message: Prepare) -> None:
+        """Promise, and report the accepted values."""
+        start, stop = message.start, message.stop
+        vote = _build_vote(PromiseRecord(message.ballot, start, stop))
+        if self._admit_vote(node, vote, message):
+            accepted = [
+                record
+                for old_start, old_stop, _, record in self._votes
+                if old_start < stop and start < old_stop and isinstance(record, AcceptRecord)
+            ]
+            weight = compute_vote_weight(start, self._fence.frame)
+            losses, overload_range = self._losses.reported_record, self._overloads.find_range()
+            reply = Promise(message.ballot, start, weight, accepted, losses, overload_range)
+            self._cast_vote((node,), vote, reply, is_deferrable=False)
+
+    def receive_accept(self, node: int, message: Accept, is_deferrable: bool) -> None:
+        """Accept a value. With is_deferrable, the vote may wait for this replica's next input."""
+        ballot, span = message.ballot, message.span
+        vote = (
+            span.start,
+            span.stop,
+            ballot,
+            AcceptRecord(ballot, span, self._list_unfenced_ballots(message)),
+        )
+        if self._admit_vote(node, vote, message):
+            weight = compute_vote_weight(span.start, self._fence.frame)
+            incarnation = self._membership.identity.incarnation
+            reply = Accepted(ballot, span.start, weight, incarnation, self._losses.reported_record)
+            nodes = (
+                tuple({*message.learners, self._membership.node}) if message.learners else (node,)
+            )
+            self._cast_vote(nodes, vote, reply, is_deferrable)
+
+    def receive_seal(self, node: int, message: Seal) -> None:
+        """Promise to vote in the possible new epoch only jointly until its frame is decided."""
+        epochs = self._membership.epochs.items
+        is_repeat = (message.frame, message.members) == (self._sealed_frame, self._sealed_members)
+        sealed_frame = self.get_sealed_frame()
+        # Quorums do not depend on an epoch that keeps the members.
+        is_replaceable = sealed_frame is None or (
+            {*self._sealed_members} == {*epochs[-1].configuration.members}
+            and message.frame >= sealed_frame + EPOCH_LEAD_FRAMES
+        )
+        if (
+            self._writer.can_vote
+            and message.epoch_count == len(epochs)
+            and message.epoch_checksum in (None, self._membership.epochs.checksum)
+            and message.frame > epochs[-1].first_frame
+            and self._fence.highest_frame + PLAN_HORIZON_FRAMES < message.frame + EPOCH_LEAD_FRAMES
+            and (is_replaceable or is_repeat)
+        ):
+            record = SealRecord(message.frame, message.members)
+            self.restore_record(record)
+            expiry_frame = self._learner.durable_manifest.expiry_frame
+            reply = Sealed(message.frame, message.members, expiry_frame)
+            self._writer.write_vote([record], (node,), reply)
+
+    def prune_votes(self) -> None:
+        """Drop the votes on stored frames, and bound the promises that a long outage leaves."""
+        stored = self._learner.stored
+        self._votes = [vote for vote in self._votes if not stored.covers(*vote[:2])]
+        promises = [record for *_, record in self._votes if isinstance(record, PromiseRecord)]
+        if len(promises) > _MAX_PROMISE_COUNT:
+            # Promising more frames at a higher ballot is always safe.
+            oldest = sorted(promises, key=lambda vote: vote.stop)[: -_MAX_PROMISE_COUNT // 2]
+            ballot, start = max(vote.ballot for vote in oldest), min(vote.start for vote in oldest)
+            self._add_vote(_build_vote(PromiseRecord(ballot, start, oldest[-1].stop)))
+
+    def _list_unfenced_ballots(self, message: Accept) -> tuple[Ballot, ...]:
+        ballots: tuple[Ballot, ...] = ()
+        for *_, record in self._votes if message.span.start < self._vote_stop else ():
+            if isinstance(record, AcceptRecord) and record.span == message.span:
+                ballots = record.unfenced_ballots
+        if message.span.start > self._fence.frame and message.ballot not in ballots:
+            return (*ballots, message.ballot)
+        return ballots
+
+    def _admit_vote(self, node: int, vote: _Vote, request: Prepare | Accept) -> bool:
+        """Return whether to cast vote. If not, tell node about a decision or a higher ballot."""
+        learner = self._learner
+        start, stop, ballot, _ = vote
+        # The votes on a known frame may have been pruned.
+        if self._learner.known.overlaps(start, stop):
+            spans = learner.list_cached_spans(start, stop)[:CACHED_FRAMES]
+            if node != self._membership.node:
+                learner.send_spans((node,), spans, start < self._timeline.get_first_live_frame())
+            return False
+        for old_start, old_stop, old_ballot, _ in self._votes if start < self._vote_stop else ():
+            if start < old_stop and old_start < stop and old_ballot > ballot:
+                # A range may overlap many promises, which would each cost one more round.
+                number = max(item.number for _, _, item, _ in self._votes)
+                self._outbox.send_message((node,), Reject(ballot, start, number))
+                return False
+        # Only the local proposer knows that it must not get a new value. An uncertain frame gets
+        # none from any proposer, and a restore must declare it lost even if all copies lack it.
+        if (
+            learner.damaged.bounds
+            and node != self._membership.node
+            and learner.damaged.overlaps(start, stop)
+            and not (self._losses.is_uncertain(start) and self._losses.may_decide(start, stop))
+        ):
+            return False
+        return (
+            self._writer.can_vote
+            and not learner.is_backlogged
+            # A fence's clock bound assumes that nobody votes on a future frame.
+            and self._timeline.clock.is_synchronized
+            and self._timeline.get_age_ns(stop - 1) >= EARLIEST_VOTE_NS
+            # The epoch and the seal extend to the frames that the value plans.
+            and request.revision == self._membership.epochs.get_plan_revision(stop - 1)
+            and (
+                self._sealed_frame is None
+                or self._sealed_members in request.sealed_groups
+                or not self._is_sealed(stop - 1 + PLAN_HORIZON_FRAMES)
+            )
+            and (
+                start > self._membership.epochs.paused_frame
+                or self._timeline.get_age_ns(start) >= _PAUSED_VOTE_DELAY_NS
+            )
+        )
+
+    def _is_sealed(self, frame: int) -> bool:
+        """Return whether frame lies in an epoch that may have been decided."""
+        sealed_frame = self.get_sealed_frame()
+        return sealed_frame is not None and frame >= sealed_frame + EPOCH_LEAD_FRAMES
+
+    def _cast_vote(
+        self, nodes: tuple[int, ...], vote: _Vote, reply: Message, is_deferrable: bool
+    ) -> None:
+        start, stop, ballot, record = vote
+        if self._learner.stored.overlaps(start, stop):
+            fail_invariant(f"{ballot} gets a vote on frame {start}, which could be decided twice")
+        if start < self._vote_stop and vote in self._votes:
+            self._writer.write_vote([], nodes, reply, is_deferrable)
+        else:
+            self._add_vote(vote)
+            self._writer.write_vote([record], nodes, reply, is_deferrable)
+
+    def _add_vote(self, vote: _Vote) -> None:
+        start, stop, _, _ = vote
+        if start < self._vote_stop:
+            if any(_conflicts(vote, old) for old in self._votes):
+                fail_invariant(f"{vote[2]} proposes two values for frame {start}")
+            self._votes = [old for old in self._votes if not _supersedes(vote, old)]
+        self._votes.append(vote)
+        if stop > self._vote_stop:
+            self._vote_stop = stop
+        self._fence.observe_frame(stop - 1)
+
+
+def _conflicts(new: _Vote, old: _Vote) -> bool:
+    (start, stop, ballot, record), (old_start, old_stop, old_ballot, old_record) = new, old
+    return (
+        ballot == old_ballot
+        and start < old_stop
+        and old_start < stop
+        and isinstance(record, AcceptRecord)
+        and isinstance(old_record, AcceptRecord)
+        and record.span.value != old_record.span.value
+    )
+
+
+def _supersedes(new: _Vote, old: _Vote) -> bool:
+    (start, stop, ballot, record), (old_start, old_stop, old_ballot, old_record) = new, old
+    return (
+        start <= old_start
+        and old_stop <= stop
+        and old_ballot <= ballot
+        and (isinstance(record, AcceptRecord) or isinstance(old_record, PromiseRecord))
+    )

@@ -1,0 +1,259 @@
+"""Chooses the owner of future frames: the healthy member of highest priority."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import Final, NamedTuple
+
+from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS, PLAN_LEAD_FRAMES
+from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.clock.timing import DISTANT_ROUND_TRIP_NS, FrameTiming
+from polefuse.replication.interface import Decision, ProposalRequest
+from polefuse.replication.invariants import fail_invariant
+from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.membership.group_view import Membership
+from polefuse.replication.messages import OwnerHealth
+from polefuse.replication.outbox import Outbox
+from polefuse.storage.limits import MAX_FRAME
+from polefuse.storage.values import NO_FRAME, Owner
+
+_FIRST_BACKOFF_FRAMES: Final = 5 * FRAMES_PER_SECOND
+_MAX_BACKOFF_FRAMES: Final = 320 * FRAMES_PER_SECOND
+# Failures this close to the start of a penalty belong to the same incident.
+_INCIDENT_FRAMES: Final = 2 * FRAMES_PER_SECOND
+# A node that fails within this time after its back-off ends gets twice the back-off.
+_PROBATION_FRAMES: Final = 10 * FRAMES_PER_SECOND
+# While no member receives uploads, the members try in turn at this interval.
+_POLE_OUTAGE_PROBE_FRAMES: Final = 10 * FRAMES_PER_SECOND
+# A node that starts, resumes or reconnects is saturated for up to 2 s: see journal/node-return.md.
+_WARM_UP_FRAMES: Final = 3 * FRAMES_PER_SECOND
+# Warm-up grows by one frame per this much of the phase, so a worker gets its sectors one by one.
+_PHASE_PER_WARM_UP_FRAME_NS: Final = 4 * MILLISECOND_NS
+# Only an owner starts an epoch, so one whose target is older than a peer's for this long yields.
+_TARGET_TIMEOUT_FRAMES: Final = 2 * FRAMES_PER_SECOND
+
+
+@dataclass(slots=True)
+class _Penalty:
+    """The back-off of a node that failed as the owner."""
+
+    start_frame: int = NO_FRAME
+    frame_count: int = 0
+
+    def add_failure(self, frame: int) -> None:
+        if frame < self.start_frame + _INCIDENT_FRAMES:
+            return
+        is_repeat = frame < self.start_frame + self.frame_count + _PROBATION_FRAMES
+        doubled_count = min(2 * self.frame_count, _MAX_BACKOFF_FRAMES) if is_repeat else 0
+        self.start_frame, self.frame_count = frame, max(doubled_count, _FIRST_BACKOFF_FRAMES)
+
+    def is_active(self, frame: int) -> bool:
+        return frame < self.start_frame + self.frame_count
+
+
+class _Candidate(NamedTuple):
+    """A reachable member. The lowest tuple becomes the owner."""
+
+    is_unready: bool
+    failure_frame: int  # of a failure that load does not explain, or NO_FRAME
+    is_cold: bool  # it is warming up, or has sent nothing for a frame
+    is_cpu_bound: bool
+    priority: int
+    owner: Owner
+
+
+class Ownership:
+    """owner_node is the owner that the newest streamed decision names.
+
+    A slow owner is passed over only for a member that is not busy. Otherwise the sectors of a busy
+    cluster would collect on whichever node was the last to be late.
+    """
+
+    def __init__(
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        timing: FrameTiming,
+        load: WorkerLoad,
+    ) -> None:
+        self.owner_node: int | None = None
+        self.takeover_count = 0
+        self.can_own = self.can_write = True
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
+        self._timing = timing
+        self._load = load
+        self.avoided_nodes: list[int] = []
+        self._distant_nodes: set[int] = set()
+        self._owners: dict[int, Owner] = {}  # of the frames that the stream has not reached
+        self._unproposed_frames: set[int] = set()
+        self._starvation = _Penalty()
+        self._slowness: defaultdict[int, _Penalty] = defaultdict(_Penalty)  # by node
+        self._missed_frames: dict[int, int] = {}  # each node's newest frame that was taken over
+        self._warm_up_frame_count = (
+            _WARM_UP_FRAMES + self._timeline.phase_ns // _PHASE_PER_WARM_UP_FRAME_NS
+        )
+        self._streamed_frame = NO_FRAME
+        self._warm_frame = MAX_FRAME
+        self._outdated_frame = MAX_FRAME  # since which a reachable peer has a later target
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether this worker would be no faster than a late owner."""
+        return self._load.level is LoadLevel.OVERLOADED
+
+    @property
+    def _is_streaming(self) -> bool:
+        return self._streamed_frame >= self._timeline.get_first_live_frame()
+
+    def observe_decision(self, decision: Decision) -> None:
+        """Penalize an owner whose frame was taken over, and request a proposal if named."""
+        if decision.frame <= self._streamed_frame:  # It would grant the owner's ballot again.
+            fail_invariant(f"frame {decision.frame} is streamed after {self._streamed_frame}")
+        if not self._is_streaming:
+            self._warm_frame = self._timeline.get_current_frame() + self._warm_up_frame_count
+        self._streamed_frame = decision.frame
+        owner = self._owners.pop(decision.frame, None)
+        self._unproposed_frames.discard(decision.frame)
+        if owner is not None and decision.author != owner and decision.author is not None:
+            self._record_miss(owner.node, decision.frame)
+            self.takeover_count += decision.author == self._membership.identity
+        if len(self._owners) > PLAN_LEAD_FRAMES:  # The stream has skipped frames.
+            self._owners = {key: item for key, item in self._owners.items() if key > decision.frame}
+            self._unproposed_frames &= self._owners.keys()
+        self.owner_node = decision.next_owner.node if decision.next_owner else None
+        if decision.next_owner is not None:
+            frame = decision.frame + PLAN_LEAD_FRAMES
+            self._owners[frame] = decision.next_owner
+            if (
+                decision.next_owner == self._membership.identity
+                and frame >= self._timeline.get_first_live_frame()
+            ):
+                self._unproposed_frames.add(frame)
+                self._outbox.effects.proposal_requests.append(
+                    ProposalRequest(frame, is_takeover=False)
+                )
+
+    def claim_owner_ballot(self, frame: int) -> bool:
+        """Only the named incarnation skips phase 1, and only once."""
+        is_owner = frame in self._unproposed_frames
+        self._unproposed_frames.discard(frame)
+        return is_owner
+
+    def report_starvation(self, frame: int) -> None:
+        """Penalize this replica, which received no granted upload for frame."""
+        summaries = self._membership.get_current_summaries().values()
+        if any(summary.health.starved_frame == NO_FRAME for summary in summaries):
+            self._starvation.add_failure(frame)
+        elif frame >= self._starvation.start_frame + _POLE_OUTAGE_PROBE_FRAMES:
+            # The poles are down, so a growing back-off would only delay the primary's return.
+            self._starvation = _Penalty(frame, 2 * _POLE_OUTAGE_PROBE_FRAMES)
+
+    def report_overload(self, frame: int) -> bool:
+        """Penalize this replica, whose worker lags at frame. Return whether a back-off starts."""
+        penalty = self._slowness[self._membership.node]
+        is_new = not penalty.is_active(frame)
+        penalty.add_failure(frame)
+        return is_new
+
+    def assess_members(self) -> None:
+        """Find the members that are warming up, or much further away than the others are apart."""
+        frame = self._timeline.get_current_frame()
+        peers, revision = self._membership.peers, self._membership.target.revision
+        is_outdated = any(
+            peers[node].summary.target_revision > revision
+            for node in self._membership.list_reachable_peers()
+        )
+        self._outdated_frame = min(self._outdated_frame, frame) if is_outdated else MAX_FRAME
+        warm_frames = {self._membership.node: self._warm_frame}
+        round_trips_ns = {self._membership.node: self._timing.nearest_round_trip_ns}
+        for node, summary in self._membership.get_current_summaries().items():
+            warm_frames[node] = summary.health.warm_frame
+            if summary.health.is_ready and summary.health.are_peers_ready:
+                round_trips_ns[node] = min(summary.health.round_trips_ns, default=0)
+        limit_ns = min(round_trips_ns.values()) + DISTANT_ROUND_TRIP_NS
+        self._distant_nodes = {node for node, item in round_trips_ns.items() if item > limit_ns}
+        cold_nodes = [node for node, warm_frame in warm_frames.items() if frame < warm_frame]
+        # The third member learns a takeover half a round trip before the standby. Across a long
+        # link, frames can close later if it is one of the first two, which subscribers follow.
+        followed_nodes = self._membership.epochs.get_members(frame)[:-1]
+        nodes = followed_nodes if self._timing.are_peers_distant else self._distant_nodes
+        self.avoided_nodes = [*nodes, *cold_nodes, *cold_nodes]
+
+    def are_peers_ready(self, frame: int) -> bool:
+        """Return whether every other member of frame is reachable and votes on current frames."""
+        return all(
+            self._membership.is_reachable(node)
+            and self._membership.peers[node].summary.health.is_ready
+            for node in self._membership.epochs.get_members(frame)
+            if node != self._membership.node
+        )
+
+    def build_health(self, frame: int, is_ready: bool) -> OwnerHealth:
+        """Return how well this replica can own frames, as of frame."""
+        has_target = frame - _TARGET_TIMEOUT_FRAMES < self._outdated_frame
+        can_own = self.can_own and self.can_write and has_target
+        # The newest failure is the last choice, so one at MAX_FRAME follows every real one.
+        starvation = self._starvation if can_own else _Penalty(MAX_FRAME)
+        return OwnerHealth(
+            is_ready,
+            are_peers_ready=self.are_peers_ready(frame),
+            warm_frame=self._warm_frame if self._is_streaming else MAX_FRAME,
+            starved_frame=starvation.start_frame if starvation.is_active(frame) else NO_FRAME,
+            is_slow=self._slowness[self._membership.node].is_active(frame),
+            is_busy=self._load.level >= LoadLevel.ECONOMY,
+            round_trips_ns=[*self._timing.round_trips_ns.values()],
+        )
+
+    def choose_next_owner(self, frame: int, is_ready: bool) -> Owner:
+        """Return the owner that frame names. If all have failed, the oldest failure wins."""
+        late_node = self._owners.get(frame, self._membership.identity).node
+        if late_node != self._membership.node:  # The decision may come after the next proposals.
+            self._record_miss(late_node, frame)
+        candidates: list[_Candidate] = []
+        has_slow_candidate = False
+        for priority, node in enumerate(
+            self._membership.epochs.get_members(frame + PLAN_LEAD_FRAMES)
+        ):
+            if node == self._membership.node:
+                owner, health = self._membership.identity, self.build_health(frame, is_ready)
+                failure_frame, is_slow = health.starved_frame, health.is_slow
+            elif self._membership.is_reachable(node):
+                summary = self._membership.peers[node].summary
+                owner, health = Owner(node, summary.incarnation), summary.health
+                failure_frame = max(health.starved_frame, self._get_open_miss(node, frame))
+                is_slow = health.is_slow or self._slowness[node].is_active(frame)
+            else:
+                continue
+            is_slow |= node in self._distant_nodes
+            is_cpu_bound = is_slow or (health.is_busy and has_slow_candidate)
+            is_unready, is_cold = not health.is_ready, frame < health.warm_frame
+            if not (is_unready or is_cold) and failure_frame == NO_FRAME:
+                # A node that has just died looks healthy and idle until its heartbeats time out.
+                is_cold = node not in (self._membership.node, self.owner_node) and (
+                    not self._membership.has_sent_since(
+                        node, self._timeline.get_capture_ns(frame - 1)
+                    )
+                )
+                if not (is_cpu_bound or is_cold):
+                    return owner
+                has_slow_candidate |= is_cpu_bound
+            candidates.append(
+                _Candidate(is_unready, failure_frame, is_cold, is_cpu_bound, priority, owner)
+            )
+        return min(candidates).owner if candidates else self._membership.identity
+
+    def _record_miss(self, node: int, frame: int) -> None:
+        """Count two close takeovers as a failure. A single one is a brief stall."""
+        previous_frame = self._missed_frames.get(node, NO_FRAME)
+        if 0 < abs(frame - previous_frame) < PLAN_LEAD_FRAMES:
+            self._slowness[node].add_failure(frame)
+        self._missed_frames[node] = max(previous_frame, frame)
+
+    def _get_open_miss(self, node: int, frame: int) -> int:
+        """Return the missed frame since which the peer node may receive nothing, or NO_FRAME."""
+        missed_frame = self._missed_frames.get(node, NO_FRAME)
+        known_stop = max(self._membership.peers[node].summary.known_bounds, default=0)
+        is_suspect = frame == missed_frame or self._slowness[node].is_active(frame)
+        return missed_frame if is_suspect and known_stop <= missed_frame else NO_FRAME

@@ -1,0 +1,380 @@
+"""Runs Paxos rounds over one frame or a range of frames."""
+
+import itertools
+from collections.abc import Callable, Collection
+
+import msgspec
+from msgspec.structs import replace
+
+from polefuse.constants import REPLICA_COUNT
+from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.consensus.voters import UNFENCED_WEIGHT, Voters, compute_vote_weight
+from polefuse.replication.interface import ProposalRequest
+from polefuse.replication.invariants import fail_invariant
+from polefuse.replication.limits import (
+    LATEST_PROPOSAL_NS,
+    NEVER_NS,
+    PREEMPTION_GRACE_NS,
+    RETRANSMIT_INTERVAL_NS,
+    ROUND_TIMEOUT_NS,
+)
+from polefuse.replication.membership.group_view import Membership
+from polefuse.replication.messages import (
+    Accept,
+    Accepted,
+    Decided,
+    Prepare,
+    Promise,
+    Reject,
+)
+from polefuse.replication.outbox import Outbox
+from polefuse.replication.recovery.disk_losses import DiskLosses
+from polefuse.replication.recovery.fence import Fence
+from polefuse.replication.recovery.witnesses import OutageWitnesses
+from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.requests import AcceptRecord, LossRecord, SealRecord
+from polefuse.storage.values import (
+    LOST_OUTCOME,
+    OWNER_BALLOT_NUMBER,
+    Ballot,
+    Epoch,
+    Span,
+    Value,
+)
+
+
+class _Round(msgspec.Struct, gc=False):
+    """One phase of one ballot. request is None between the phases."""
+
+    start: int
+    stop: int
+    ballot: Ballot
+    epoch: Epoch
+    voters: Voters
+    expiry_ns: int
+    request: Prepare | Accept | None = None
+    retransmit_ns: int = NEVER_NS
+    retransmit_count: int = 0
+    weights: dict[int, int] = msgspec.field(default_factory=dict)
+    accepted: list[AcceptRecord] = msgspec.field(default_factory=list)
+    # A voter's heartbeats may come from another disk than its vote.
+    losses: dict[int, LossRecord] = msgspec.field(default_factory=dict)
+    is_restoration: bool = False  # Phase 1 has treated the frames as uncertain.
+    awaits_proposal: bool = False  # Phase 1 has ruled out an earlier value.
+
+
+class Proposer:
+    """proposals holds the application's values for undecided frames, for use in later rounds."""
+
+    def __init__(
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        fence: Fence,
+        damaged: FrameSet,
+        losses: DiskLosses,
+        witnesses: OutageWitnesses,
+        learn_span: Callable[[Span], None],
+        find_voters: Callable[[Epoch], Voters],
+        list_seals: Callable[[], list[SealRecord]],
+    ) -> None:
+        self.proposals: dict[int, Value] = {}
+        self.rounds: dict[int, _Round] = {}  # by start
+        self.losses = losses
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
+        self._fence = fence
+        self._damaged = damaged
+        self._witnesses = witnesses
+        self._learn_span = learn_span
+        self._find_epoch_voters = find_voters
+        self._list_seals = list_seals
+        self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *membership.identity)
+        self._ballot_number = OWNER_BALLOT_NUMBER
+        self._previous_round: _Round | None = None  # the latest that decided a value
+
+    def has_round(self, start: int, stop: int) -> bool:
+        """Return whether a round for any frame of [start, stop) is in progress."""
+        return any(item.start < stop and start < item.stop for item in self.rounds.values())
+
+    def has_quorum(self, frame: int, skipped_node: int | None = None) -> bool:
+        """Return whether the reachable replicas other than skipped_node could decide frame."""
+        epoch, fence_frames = self._membership.epochs.get_epoch(frame), self.collect_fence_frames()
+        if epoch is None or not self.losses.may_decide(frame, frame + 1):
+            return False
+        weights = {
+            node: compute_vote_weight(frame, item)
+            for node, item in fence_frames.items()
+            if node != skipped_node
+        }
+        return self._find_voters(epoch, frame).is_quorum(weights)
+
+    def collect_fence_frames(self) -> dict[int, int]:
+        """Return the fences of the reachable replicas that can vote before a round times out."""
+        membership, is_synchronized = self._membership, self._timeline.clock.is_synchronized
+        fence_frames = {membership.node: self._fence.frame} if is_synchronized else {}
+        for node in membership.list_reachable_peers():
+            peer, summary = membership.peers[node], membership.peers[node].summary
+            is_responsive = 2 * (peer.round_trip_ns + peer.queue_ns) < ROUND_TIMEOUT_NS
+            # A vote pins the founding epoch, so the first round waits for agreement on it.
+            has_epochs = summary.epoch_checksum == membership.epochs.checksum
+            if is_responsive and summary.group_ns and (has_epochs or summary.known_bounds):
+                fence_frames[node] = summary.fence_frame
+        return fence_frames
+
+    def submit_proposal(self, frame: int, value: Value, is_owner: bool, hedge_ns: int) -> None:
+        """Propose value at the owner's ballot, or in the takeover round that waits for it.
+
+        Until hedge_ns, an owner asks only the previous frame's quorum, which saves an fsync.
+        """
+        span = Span(frame, frame + 1, self.proposals.setdefault(frame, value))
+        epoch, now_ns = self._membership.epochs.get_epoch(frame), self._timeline.now.monotonic_ns
+        if (round_ := self.rounds.get(frame)) is not None:
+            if round_.request is None and round_.awaits_proposal:
+                self._continue_round(round_, span)
+        elif is_owner and epoch is not None and self._is_writable(frame):
+            previous, voters = self._previous_round, self._find_voters(epoch, frame)
+            nodes, ballot = voters.nodes, self._owner_ballot
+            if now_ns < hedge_ns and previous is not None and previous.epoch is epoch:
+                nodes = tuple({self._membership.node, *previous.weights})
+            request = self._build_accept(ballot, span, voters, nodes)
+            expiry_ns = now_ns + ROUND_TIMEOUT_NS
+            round_ = _Round(frame, frame + 1, ballot, epoch, voters, expiry_ns, request)
+            self._start_round(round_, nodes)
+            if len(nodes) < len(voters.nodes):
+                round_.retransmit_ns = hedge_ns
+
+    def discard_proposals(self, first_frame: int) -> None:
+        """Drop the proposals of the frames before first_frame."""
+        self.proposals = {key: item for key, item in self.proposals.items() if key >= first_frame}
+
+    def start_prepare(
+        self, start: int, stop: int, epoch: Epoch, skipped_nodes: Collection[int] = ()
+    ) -> Prepare:
+        """Start phase 1 for [start, stop). skipped_nodes get only the request's retransmissions."""
+        self._ballot_number += 1
+        ballot = Ballot(self._ballot_number, *self._membership.identity)
+        expiry_ns = self._timeline.now.monotonic_ns + ROUND_TIMEOUT_NS
+        revision = self._membership.epochs.get_plan_revision(stop - 1)
+        voters = self._find_voters(epoch, start)
+        request = Prepare(revision, ballot, start, stop, voters.sealed_groups)
+        round_ = _Round(start, stop, ballot, epoch, voters, expiry_ns, request)
+        self._start_round(round_, [node for node in voters.nodes if node not in skipped_nodes])
+        return request
+
+    def observe_ballot(self, ballot_number: int) -> None:
+        """Make later ballots higher than ballot_number."""
+        self._ballot_number = max(self._ballot_number, ballot_number)
+
+    def receive_promise(self, node: int, message: Promise) -> None:
+        """Count a promise, and start phase 2 on a quorum."""
+        round_ = self._find_round(message.ballot, message.start)
+        if round_ and isinstance(round_.request, Prepare) and node not in round_.weights:
+            round_.accepted += message.accepted
+            if self._count_vote(round_, node, message):
+                self._finish_prepare(round_)
+
+    def receive_accepted(self, node: int, message: Accepted) -> None:
+        """Count a vote, and announce the decision on a quorum."""
+        round_ = self._find_round(message.ballot, message.start)
+        request = round_ and round_.request
+        if round_ and isinstance(request, Accept) and self._count_vote(round_, node, message):
+            self._announce_decision(round_, request)
+
+    def receive_reject(self, _node: int, message: Reject) -> None:
+        """End a preempted round shortly: the other two votes may still complete it."""
+        self.observe_ballot(message.promised_number)
+        if (round_ := self._find_round(message.ballot, message.start)) is not None:
+            grace_end_ns = self._timeline.now.monotonic_ns + PREEMPTION_GRACE_NS
+            round_.expiry_ns = min(round_.expiry_ns, grace_end_ns)
+
+    def poll_rounds(self, known: FrameSet) -> int:
+        """Drop finished rounds, retransmit, and return the time at which that is next due."""
+        now_ns, deadline_ns = self._timeline.now.monotonic_ns, NEVER_NS
+        for round_ in list(self.rounds.values()):
+            if now_ns >= round_.expiry_ns or known.overlaps(round_.start, round_.stop):
+                del self.rounds[round_.start]
+                continue
+            if now_ns >= round_.retransmit_ns:
+                self._retransmit_request(round_)
+            deadline_ns = min(deadline_ns, round_.expiry_ns, round_.retransmit_ns)
+        return deadline_ns
+
+    def _find_voters(self, epoch: Epoch, frame: int) -> Voters:
+        """Return the voters of frame, which are joint if an earlier sealed frame has no quorum."""
+        voters, members = self._find_epoch_voters(epoch), epoch.configuration.members
+        groups = {
+            seal.members
+            for seal in self._list_seals()
+            if seal.frame < frame
+            and not self.has_quorum(seal.frame)
+            # Two lost disks may have forgotten the successor of the sealed epoch.
+            and self.losses.count_lost_disks({*members, *seal.members}, seal.frame) <= 1
+        }
+        return replace(voters, sealed_groups=tuple(sorted(groups))) if groups else voters
+
+    def _count_vote(self, round_: _Round, node: int, vote: Promise | Accepted) -> bool:
+        """Return whether vote completes a quorum that cannot have lost a delivered value."""
+        round_.weights[node], round_.losses[node] = vote.weight, vote.losses
+        self.losses.merge_confirmations(vote.losses)
+        if not round_.voters.is_quorum(round_.weights):
+            return False
+        # Only its own vote makes the proposer's reports cover the frame after a restart.
+        if round_.voters.sealed_groups and self._membership.node not in round_.weights:
+            return False
+        may_restore = round_.is_restoration or isinstance(vote, Promise)
+        may_restore &= not round_.voters.sealed_groups
+        return self.losses.may_decide(round_.start, round_.stop, round_.losses, may_restore)
+
+    def _is_writable(self, frame: int) -> bool:
+        """Return whether frame may get a new value, because none can have been lost."""
+        return frame not in self._damaged and not self.losses.is_uncertain(frame)
+
+    def _find_round(self, ballot: Ballot, start: int) -> _Round | None:
+        round_, now_ns = self.rounds.get(start), self._timeline.now.monotonic_ns
+        # No quorum combines votes from across two disk losses.
+        return round_ if round_ and round_.ballot == ballot and now_ns < round_.expiry_ns else None
+
+    def _continue_round(self, prepared: _Round, span: Span) -> None:
+        """Start phase 2 of a takeover.
+
+        Peers may count its votes even after this replica has restarted. Its own promise must then
+        be on disk, or its next report would let a peer that lost a promise vote without a fence.
+        """
+        if not prepared.voters.is_quorum(prepared.weights):
+            fail_invariant(f"{prepared.ballot} proposes with only the promises {prepared.weights}")
+        nodes = prepared.voters.nodes
+        learners = nodes if self._membership.node in prepared.weights else ()
+        request = self._build_accept(prepared.ballot, span, prepared.voters, learners)
+        round_ = replace(prepared, start=span.start, stop=span.stop, request=request)
+        round_.weights, round_.losses = {}, {}
+        self._start_round(round_, nodes)
+
+    def _build_accept(
+        self, ballot: Ballot, span: Span, voters: Voters, learners: tuple[int, ...]
+    ) -> Accept:
+        epochs = self._membership.epochs
+        revision = epochs.get_plan_revision(span.stop - 1)
+        if groups := voters.sealed_groups:
+            learners = ()  # They would count the quorum of one epoch only.
+        return Accept(revision, ballot, span, learners, len(epochs.items), epochs.checksum, groups)
+
+    def _start_round(self, round_: _Round, nodes: Collection[int]) -> None:
+        if self._membership.node in round_.epoch.configuration.members:
+            # A fence covers every round that may count an old vote.
+            self._fence.observe_frame(round_.stop - 1)
+            self.rounds[round_.start] = round_
+            self._send_request(round_, nodes)
+
+    def _retransmit_request(self, round_: _Round) -> None:
+        nodes = {*round_.voters.nodes} - round_.weights.keys()
+        if not round_.retransmit_count and isinstance(round_.request, Accept):
+            nodes = nodes.difference(round_.request.learners) or nodes
+            weight = round_.weights.get(self._membership.node)
+            if weight and round_.request.learners:  # With this vote, they can learn the value.
+                ballot, losses = round_.ballot, round_.losses[self._membership.node]
+                vote = Accepted(ballot, round_.start, weight, ballot.incarnation, losses)
+                self._outbox.send_message(nodes, vote)
+        round_.retransmit_count += 1
+        self._send_request(round_, sorted(nodes))
+
+    def _send_request(self, round_: _Round, nodes: Collection[int]) -> None:
+        assert round_.request is not None
+        interval_ns = RETRANSMIT_INTERVAL_NS << round_.retransmit_count
+        round_.retransmit_ns = self._timeline.now.monotonic_ns + interval_ns
+        self._outbox.send_message(nodes, round_.request)
+
+    def _finish_prepare(self, round_: _Round) -> None:
+        round_.request, round_.retransmit_ns = None, NEVER_NS
+        round_.is_restoration = self.losses.is_uncertain(round_.start, round_.losses)
+        is_waiting = False
+        for start, stop, value in _select_values(round_):
+            if value is None and self._damaged.overlaps(start, stop):
+                continue  # The frames were decided, and no vote tells their value.
+            if value is not None and self._is_lone_value(round_, span := Span(start, stop, value)):
+                value = self._witnesses.choose_lone_value(span, round_.epoch, round_.accepted)
+                if value is None:
+                    is_waiting = True
+                    continue
+            next_owner, revision = None, 0
+            is_single = value is None and round_.stop - round_.start == 1
+            if is_single and self._witnesses.has_process_witness(start, round_.epoch):
+                value = self.proposals.get(start)
+                if value is None and self._timeline.get_age_ns(start) < LATEST_PROPOSAL_NS:
+                    self._outbox.effects.proposal_requests.append(ProposalRequest(start, True))
+                    round_.awaits_proposal = True
+                    return
+                # Naming an owner returns the sector to one-phase commits.
+                next_owner = self._membership.identity
+                revision = round_.epoch.configuration.revision
+            if value is None:
+                outcome = self._witnesses.choose_outcome(start, stop, round_.epoch, round_.accepted)
+                if outcome is None:
+                    is_waiting = True
+                    continue
+                value = Value(outcome, next_owner=next_owner, revision=revision)
+            self._continue_round(round_, Span(start, stop, value))
+        if is_waiting:  # A new round asks the witnesses again.
+            round_.expiry_ns = self._timeline.now.monotonic_ns + RETRANSMIT_INTERVAL_NS
+
+    def _is_lone_value(self, round_: _Round, span: Span) -> bool:
+        """Return whether all members have promised, and their votes cannot have decided span."""
+        members = round_.epoch.configuration.members
+        if span.value.outcome == LOST_OUTCOME or not round_.weights.keys() >= {*members}:
+            return False
+        records = [
+            item
+            for item in round_.accepted
+            if item.span.value == span.value and item.span.start <= span.start < item.span.stop
+        ]
+        if self._witnesses.has_majority_rollback(span.start, round_.epoch):
+            # A fenced voter may have accepted a retransmission after its rollback.
+            vote_count = max(_count_unfenced_votes(item, records) for item in records)
+            return len(records) < REPLICA_COUNT and vote_count <= REPLICA_COUNT // 2
+        if span.value.author is None or self.losses.has_lost_voter(span.start, round_.losses):
+            return False
+        ballots = [ballot for item in records for ballot in {item.ballot, *item.unfenced_ballots}]
+        return max(map(ballots.count, ballots)) <= REPLICA_COUNT // 2
+
+    def _announce_decision(self, round_: _Round, request: Accept) -> None:
+        """Send the value to the replicas that cannot count the votes themselves."""
+        membership, span = self._membership, request.span
+        members = round_.epoch.configuration.members
+        del self.rounds[round_.start]
+        weights = [round_.weights[node] for node in members if node in round_.weights]
+        if len(weights if len(round_.voters.members) > 1 else round_.weights) <= REPLICA_COUNT // 2:
+            fail_invariant(f"frame {span.start} is decided by the votes {round_.weights}")
+        self._learn_span(span)
+        self._previous_round = round_
+        nodes = {*members, *membership.list_reachable_peers()} - {membership.node}
+        is_live = span.start >= self._timeline.get_first_live_frame()
+        if is_live and weights.count(UNFENCED_WEIGHT) > REPLICA_COUNT // 2:
+            nodes -= {*members}.intersection(request.learners)
+        decided = Decided(len(membership.epochs.items), membership.epochs.checksum, [span])
+        self._outbox.send_message(nodes, decided)
+
+
+def _count_unfenced_votes(record: AcceptRecord | None, accepted: list[AcceptRecord]) -> int:
+    """Return the most acceptors that accepted the span of record unfenced, at one ballot."""
+    records = [item for item in accepted if record and item.span == record.span]
+    ballots = [ballot for item in records for ballot in item.unfenced_ballots]
+    return max(map(ballots.count, ballots), default=0)
+
+
+def _select_values(round_: _Round) -> list[tuple[int, int, Value | None]]:
+    """Split the frames of round_ by the value each must get."""
+    start, stop, accepted = round_.start, round_.stop, round_.accepted
+    edges = {edge for record in accepted for edge in (record.span.start, record.span.stop)}
+    bounds = [start, *sorted(edge for edge in edges if start < edge < stop), stop]
+    parts = []
+    for part_start, part_stop in itertools.pairwise(bounds):
+        records = (item for item in accepted if item.span.start <= part_start < item.span.stop)
+        highest = max(records, key=lambda record: record.ballot, default=None)
+        value = highest.span.value if highest else None
+        # Lost votes may have overruled any value short of a majority.
+        if round_.is_restoration and _count_unfenced_votes(highest, accepted) <= REPLICA_COUNT // 2:
+            value = Value(LOST_OUTCOME)
+        parts.append((part_start, part_stop, value))
+    return parts

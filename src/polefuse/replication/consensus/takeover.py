@@ -1,0 +1,315 @@
+"""Decides when this replica starts a round for a live frame. Any round is safe at any time.
+
+Only a single fault has a deadline, so each frame has one standby with a short timeout, and the
+other members wait until the frame is late. The standby takes over in two steps:
+
+1. It asks only the third member for a promise. The owner can still commit with the standby's vote.
+2. Once that promise has arrived, it adds its own, and fuses the frame.
+
+The owner thus keeps the frame until a standby has shown that it can do better.
+"""
+
+from typing import Final
+
+import msgspec
+
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, LATEST_CLOSE_NS, PLAN_LEAD_FRAMES
+from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.clock.timing import FrameTiming
+from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.consensus.proposer import Proposer
+from polefuse.replication.interface import ProposalRequest
+from polefuse.replication.limits import (
+    EARLIEST_VOTE_NS,
+    LATEST_PROPOSAL_NS,
+    LIVE_FRAMES,
+    NEVER_NS,
+    STARTUP_HEARTBEAT_INTERVAL_NS,
+)
+from polefuse.replication.membership.group_view import Membership
+from polefuse.replication.messages import Accept, DecisionRequest, Prepare, Promise
+from polefuse.replication.outbox import Outbox
+from polefuse.storage.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner, Span
+
+# Members learn of a founding up to two heartbeats apart. The primary must choose the first frame,
+# since a standby's round would start too late.
+_STANDBY_JOIN_DELAY_NS: Final = 3 * STARTUP_HEARTBEAT_INTERVAL_NS
+# Whatever has been measured, a round starts at this age, while the frame is still live.
+_LAST_TURN_NS: Final = (LIVE_FRAMES - 2) * FRAME_PERIOD_NS
+_NO_OWNER: Final = Owner(-1, 0)
+
+
+class _OpenFrame(msgspec.Struct, gc=False):
+    """What this replica knows about an undecided live frame. Offsets count from its capture."""
+
+    owner: Owner = _NO_OWNER
+    receivers: tuple[int, ...] = ()  # of its uploads; empty if its plan is unknown
+    close_offset_ns: int = LATEST_CLOSE_NS
+    due_offset_ns: int = LATEST_CLOSE_NS  # this replica starts no round before it
+    is_owner_suspect: bool = False  # an earlier frame of the owner is being taken over
+    progress: tuple[Ballot, int] = (NO_BALLOT, 0)  # the newest ballot and phase that a peer sent
+    hold_ns: int = 0  # a takeover is in progress until this time
+    attempt_count: int = 0
+    is_decision_requested: bool = False
+    prepare: Prepare | None = None  # of step 1, until a peer has promised
+
+
+class TakeoverScheduler:
+    """No round is due before deadline_ns, which is 0 if it must be computed again."""
+
+    def __init__(
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        learner: Learner,
+        proposer: Proposer,
+        timing: FrameTiming,
+    ) -> None:
+        self.deadline_ns = 0
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
+        self._learner = learner
+        self._proposer = proposer
+        self._timing = timing
+        self._frames: dict[int, _OpenFrame] = {}
+        self._owner_decision = 0, 0  # the latest frame that its owner decided, and when
+        self._sweep_frame = 0  # during an overload, the frames up to it are taken over together
+
+    def reset_deadline(self) -> None:
+        """Compute deadline_ns again, because a clock, a peer or the known frames have changed."""
+        self.deadline_ns = 0
+
+    def expect_close(self, frame: int, close_offset_ns: int, receivers: tuple[int, ...]) -> None:
+        """Record when the undecided frame closes, and which nodes receive its uploads."""
+        state = self._get_state(frame)
+        state.close_offset_ns, state.receivers = close_offset_ns, receivers
+        state.due_offset_ns = min(self._compute_due_offset_ns(frame, state), _LAST_TURN_NS)
+
+    def observe_request(self, frame: int, ballot: Ballot, phase: int) -> None:
+        """Give a peer's takeover the time to finish. Retransmissions do not count."""
+        state = self._get_state(frame)
+        if (ballot, phase) > state.progress:
+            state.progress = ballot, phase
+            if ballot.number != OWNER_BALLOT_NUMBER:
+                state.hold_ns = self._timeline.now.monotonic_ns + self._timing.timeout_ns
+
+    def observe_reject(self, frame: int) -> None:
+        """Retry frame as soon as this replica's preempted round has ended."""
+        if state := self._frames.get(frame):
+            state.due_offset_ns = 0
+
+    def observe_promise(self, promise: Promise) -> None:
+        """Do step 2 of a takeover if promise answers its step 1."""
+        frame = promise.start
+        state = self._frames.get(frame)
+        if state and state.prepare and state.prepare.ballot == promise.ballot:
+            self._outbox.send_message((self._membership.node,), state.prepare)
+            state.prepare = None
+            has_value = promise.accepted or state.progress[0] != NO_BALLOT
+            if not has_value and self._timing.needs_early_takeovers:
+                self._suspect_silent_owner(frame, state)
+            if not has_value and self._timeline.get_age_ns(frame) < DEADLINE_NS:
+                # Fusion overlaps the write of this replica's promise.
+                request = ProposalRequest(frame, is_takeover=True)
+                self._outbox.effects.proposal_requests.append(request)
+
+    def adopt_proposal(self, accept: Accept) -> None:
+        """Give a takeover that has no value yet that of the late owner, which saves a fusion."""
+        state = self._frames.get(accept.span.start)
+        if state and state.attempt_count and accept.ballot.number == OWNER_BALLOT_NUMBER:
+            self._proposer.submit_proposal(accept.span.start, accept.span.value, False, 0)
+
+    def observe_decision(self, span: Span) -> None:
+        """Measure the duration of a frame that was just learned, or suspect its owner."""
+        state, self.deadline_ns = self._frames.pop(span.start, None), 0
+        if state is None or not state.receivers:
+            return
+        now_ns = self._timeline.now.monotonic_ns
+        close_ns = self._timeline.get_capture_ns(span.start) + state.close_offset_ns
+        if span.value.author == state.owner:
+            self._owner_decision = span.start, now_ns
+        elif self._suspect_silent_owner(span.start, state):
+            return
+        # Like that of a silent owner, a requested decision would measure this replica's timeout.
+        if now_ns > close_ns and not state.is_decision_requested:
+            self._timing.add_duration(now_ns - close_ns)
+
+    def take_over_frames(self) -> None:
+        """Start the rounds that are due, and set deadline_ns."""
+        timeline, now_ns = self._timeline, self._timeline.now.monotonic_ns
+        frame = self._learner.known.find_absent(timeline.get_first_live_frame())
+        capture_ns, deadline_ns = timeline.get_capture_ns(frame), now_ns + LATEST_PROPOSAL_NS
+        while capture_ns < deadline_ns:
+            state = self._frames.get(frame)
+            due_ns = capture_ns + (state.due_offset_ns if state else LATEST_CLOSE_NS)
+            if due_ns <= now_ns or frame <= self._sweep_frame:
+                due_ns = self._take_over_frame(frame, capture_ns)
+            if due_ns < deadline_ns:
+                deadline_ns = due_ns
+            frame, capture_ns = frame + 1, capture_ns + FRAME_PERIOD_NS
+        self.deadline_ns = deadline_ns
+
+    def discard_past_frames(self) -> None:
+        """Drop the state of the frames that are no longer live."""
+        first_frame = self._timeline.get_first_live_frame()
+        self._frames = {key: item for key, item in self._frames.items() if key >= first_frame}
+        self._proposer.discard_proposals(first_frame)
+
+    def _get_state(self, frame: int) -> _OpenFrame:
+        state = self._frames.get(frame) or self._frames.setdefault(frame, _OpenFrame())
+        if state.owner is _NO_OWNER and (span := self._learner.cache.get(frame - PLAN_LEAD_FRAMES)):
+            state.owner = span.value.next_owner or _NO_OWNER
+        return state
+
+    def _suspect_silent_owner(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether the owner is silent since frame closed. If so, mark its later frames."""
+        close_ns = self._timeline.get_capture_ns(frame) + state.close_offset_ns
+        if not state.receivers or self._membership.has_sent_since(state.owner.node, close_ns):
+            return False
+        for later_frame in range(frame + 1, frame + PLAN_LEAD_FRAMES):
+            if (later := self._frames.get(later_frame)) and later.owner == state.owner:
+                later.is_owner_suspect, later.due_offset_ns = True, 0
+        self.deadline_ns = 0
+        return True
+
+    def _take_over_frame(self, frame: int, capture_ns: int) -> int:
+        """Start a round for frame, or return the time at which to start it."""
+        now_ns, epoch = self._timeline.now.monotonic_ns, self._membership.epochs.get_epoch(frame)
+        members = epoch.configuration.members if epoch else ()
+        if epoch is None or self._membership.node not in members or frame in self._learner.known:
+            return NEVER_NS
+        state = self._get_state(frame)
+        if now_ns < state.hold_ns:
+            return state.hold_ns
+        timing = self._timing
+        may_preempt = timing.is_shedding_with_slack and not self._is_too_late(frame)
+        if timing.is_overloaded and not may_preempt and self._has_active_proposer(frame, state):
+            return now_ns + FRAME_PERIOD_NS
+        last_turn_ns = self._compute_last_turn_ns(frame, state, members)
+        due_ns = min(capture_ns + self._compute_due_offset_ns(frame, state), last_turn_ns)
+        if now_ns < due_ns:
+            return due_ns
+        if now_ns < last_turn_ns and self._is_congested(frame, state):
+            return min(now_ns + FRAME_PERIOD_NS, last_turn_ns)
+        if not self._is_round_useful(frame, capture_ns):
+            return NEVER_NS
+        skipped_nodes: tuple[int, ...] = ()
+        if not self._is_retry(frame, state):
+            if self._is_standby(frame, state) and self._proposer.has_quorum(
+                frame, state.owner.node
+            ):
+                skipped_nodes = self._membership.node, state.owner.node
+            elif now_ns < (late_ns := min(due_ns + DEADLINE_NS, last_turn_ns)):
+                if not state.is_decision_requested:
+                    state.is_decision_requested = True
+                    peers = {*members} - {self._membership.node}
+                    self._outbox.send_message(peers, DecisionRequest([frame]))
+                return late_ns
+        prepare = self._proposer.start_prepare(frame, frame + 1, epoch, skipped_nodes)
+        state.prepare = prepare if skipped_nodes else None
+        state.hold_ns = now_ns + (self._timing.timeout_ns << state.attempt_count)
+        state.attempt_count += 1
+        return NEVER_NS
+
+    def _compute_last_turn_ns(self, frame: int, state: _OpenFrame, members: tuple[int, ...]) -> int:
+        """Return when this replica stops waiting. The reachable member of top priority is first."""
+        timeline, membership = self._timeline, self._membership
+        turn_ns = timeline.get_capture_ns(frame) + _LAST_TURN_NS
+        if next(filter(membership.is_reachable, members)) != membership.node:
+            return turn_ns + FRAME_PERIOD_NS
+        is_due = timeline.now.monotonic_ns >= turn_ns and not self._is_retry(frame, state)
+        if is_due and self._timing.is_overloaded:  # The rounds then share messages and writes.
+            self._sweep_frame = timeline.get_current_frame() + 1
+        return 0 if frame <= self._sweep_frame else turn_ns
+
+    def _compute_due_offset_ns(self, frame: int, state: _OpenFrame) -> int:
+        """Return the offset from capture at which it is this replica's turn to start a round."""
+        membership, timing = self._membership, self._timing
+        close_ns, owner_node = state.close_offset_ns, state.owner.node
+        if self._is_retry(frame, state):
+            return 0
+        if state.owner == membership.identity:
+            return DEADLINE_NS
+        if not self._is_standby(frame, state):
+            return close_ns + max(timing.timeout_ns, FRAME_PERIOD_NS)
+        if self._is_owner_silent(frame, state):
+            return max(close_ns - timing.farthest_round_trip_ns - max(timing.work_ns, 0), 0)
+        # A result without uploads is the last resort.
+        has_uploads = membership.node in state.receivers or not state.receivers
+        timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
+        return timing.compute_takeover_offset_ns(close_ns, owner_node, timeout_ns)
+
+    def _has_active_proposer(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether a round would preempt a replica that is only waiting for CPU time.
+
+        If that replica never commits frame, a later frame has no owner, and is taken over.
+        """
+        membership, (ballot, _) = self._membership, state.progress
+        node = state.owner.node if ballot == NO_BALLOT else ballot.node
+        if node == _NO_OWNER.node:  # This replica may be committing the value that names it.
+            return (
+                self._proposer.has_round(frame - PLAN_LEAD_FRAMES, frame - PLAN_LEAD_FRAMES + 1)
+                and frame > self._sweep_frame
+            )
+        if ballot == NO_BALLOT and self._is_owner_silent(frame, state):
+            return False
+        if node == membership.node:
+            return state.owner == membership.identity and not self._is_retry(frame, state)
+        return membership.has_sent_since(node, self._timeline.now.monotonic_ns - LATEST_PROPOSAL_NS)
+
+    def _is_congested(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether load delays frame, so that another round would only add to the cause."""
+        now_ns = self._timeline.now.monotonic_ns
+        if self._timing.is_overloaded and state.owner is _NO_OWNER and not state.attempt_count:
+            return True
+        is_late = self._is_too_late(frame)
+        owned_frame, decision_ns = self._owner_decision
+        return is_late and owned_frame < frame and now_ns < decision_ns + LATEST_PROPOSAL_NS
+
+    def _is_owner_silent(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether the owner has missed an earlier frame, and is still silent."""
+        time_ns = self._timeline.get_capture_ns(frame) - FRAME_PERIOD_NS // 2
+        has_sent = self._membership.has_sent_since
+        return state.is_owner_suspect and not has_sent(state.owner.node, time_ns)
+
+    def _is_too_late(self, frame: int) -> bool:
+        """Return whether a round for frame that starts now would miss the deadline."""
+        return self._timeline.get_age_ns(frame) + self._timing.work_ns > DEADLINE_NS
+
+    def _is_retry(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether this replica has already started a round for frame."""
+        is_owner = state.owner == self._membership.identity
+        return state.attempt_count > 0 or (is_owner and frame in self._proposer.proposals)
+
+    def _is_standby(self, frame: int, state: _OpenFrame) -> bool:
+        """The standby is the first receiver, or else reachable member, that is not the owner."""
+        membership = self._membership
+        for node in state.receivers:
+            if node != state.owner.node:
+                return node == membership.node
+        summaries = membership.get_current_summaries().values()
+        is_named = frame - PLAN_LEAD_FRAMES in self._learner.cache
+        if not is_named and any(summary.health.warm_frame <= frame for summary in summaries):
+            return False  # The frame has an owner, or soon will, of which this replica is unaware.
+        for node in membership.epochs.get_members(frame):
+            if node != state.owner.node and membership.is_reachable(node):
+                return node == membership.node
+        return False
+
+    def _is_round_useful(self, frame: int, capture_ns: int) -> bool:
+        is_standby = self._membership.node != self._membership.target.members[0]
+        peers, oldest_ns = self._membership.peers, capture_ns - FRAME_PERIOD_NS
+        if self._timing.is_shedding_with_slack:  # A shed previous frame was sent early.
+            oldest_ns += EARLIEST_VOTE_NS
+        return (
+            not self._proposer.has_round(frame, frame + 1)
+            # A replica that has had no message for a whole frame may be unable to receive.
+            and any(self._membership.has_sent_since(node, oldest_ns) for node in peers)
+            # A new sector starts with a frame that can be on time. The earlier ones are an outage.
+            and capture_ns >= self._learner.joined_ns + is_standby * _STANDBY_JOIN_DELAY_NS
+            and not self._learner.is_left_to_copy(frame)
+            # A round that cannot finish could only preempt others.
+            and self._proposer.has_quorum(frame)
+        )

@@ -1,0 +1,1 @@
+"""Reads, repair and retention of decided outcomes."""

@@ -1,0 +1,1 @@
+"""Control of a worker's load."""

@@ -1,0 +1,1 @@
+"""Epochs and changes of a replica group."""

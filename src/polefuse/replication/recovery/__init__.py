@@ -1,0 +1,1 @@
+"""Recovery from lost votes and from gaps."""

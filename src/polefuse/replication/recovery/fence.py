@@ -1,0 +1,77 @@
+"""Finds the newest frame on which an earlier incarnation of this replica may have voted."""
+
+from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.replication.clock.group_clock import MAX_STEP_NS
+from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS
+from polefuse.replication.membership.group_view import Membership
+from polefuse.replication.messages import Summary
+from polefuse.storage.limits import MAX_FRAME
+from polefuse.storage.values import NO_FRAME
+
+
+class Fence:
+    """Every start may have lost votes, because a stale disk looks healthy.
+
+    A lost vote matters only if another member proposed or voted on the same frame, so the
+    highest frames of both peers and of the local disk bound it. With one peer, or one whose seal
+    may hide other members, the clock bounds it, because acceptors do not vote on future frames.
+    """
+
+    def __init__(self, timeline: Timeline, membership: Membership) -> None:
+        self._timeline = timeline
+        self._membership = membership
+        self.frame = self._restart_frame = MAX_FRAME  # frame is the newest fenced frame
+        self.highest_frame = NO_FRAME  # that this replica proposed, voted on or learned
+        self._lost_frame = NO_FRAME
+        self._is_exact = False
+        self._reports: dict[int, Summary] = {}
+
+    def observe_frame(self, frame: int) -> None:
+        """Raise highest_frame, by which this replica and its peers bound their fences."""
+        if frame > self.highest_frame:
+            self.highest_frame = frame
+
+    def cover_lost_frame(self, frame: int) -> None:
+        """Raise the fence to frame, whose votes or stored outcome have been lost."""
+        self._lost_frame = max(self._lost_frame, frame)
+        self.frame = max(self.frame, frame)
+
+    def reset_frame(self, lost_frame: int) -> None:
+        """Fence all frames until the peers report again. Only lost_frame stays covered then."""
+        self.frame = self._restart_frame = MAX_FRAME
+        self._lost_frame, self._is_exact, self._reports = lost_frame, False, {}
+
+    def add_report(self, node: int, summary: Summary) -> None:
+        """Lower the fence by a summary that node produced after this incarnation started."""
+        if self._is_exact or not self._membership.is_current_member(node, summary):
+            return
+        if self._membership.is_conclusive(node, summary):
+            self._reports[node] = summary
+        reports = {
+            peer: item
+            for peer, item in self._reports.items()
+            if self._membership.is_conclusive(peer, item)
+        }
+        bound = max(
+            self.highest_frame,
+            self._membership.epochs.items[-1].first_frame - 1,
+            *(report.highest_frame for report in (summary, *reports.values())),
+        )
+        if {self._membership.node, *reports} >= {*self._membership.epochs.get_members(MAX_FRAME)}:
+            self._is_exact = True
+        else:
+            bound = max(bound, self._compute_clock_bound(summary))
+        self._restart_frame = min(self._restart_frame, bound)
+        self.frame = max(self._restart_frame, self._lost_frame)
+
+    def _compute_clock_bound(self, summary: Summary) -> int:
+        clock, wall_times_ns = self._timeline.clock, (self._timeline.now.wall_ns, summary.wall_ns)
+        group_ns = self._timeline.now.monotonic_ns + clock.offset_ns
+        # The maximum is right if either wall clock is.
+        wall_ns = max(wall_times_ns)
+        if clock.is_confirmed:
+            # The other members may have followed a step, but none that large on one clock's word.
+            wall_ns = sorted([*wall_times_ns, group_ns + MAX_STEP_NS])[1]
+        latest_ns = max(group_ns, wall_ns)
+        return self._timeline.get_frame_at(latest_ns + CLOCK_ERROR_BOUND_NS) + PLAN_LEAD_FRAMES

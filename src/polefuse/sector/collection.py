@@ -1,0 +1,71 @@
+"""The authenticated uploads of one frame, from the decision of its plan until they expire."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.sector.frame_plan import FramePlan, GrantSet
+from polefuse.wire.plan import Plan
+from polefuse.wire.upload_batch import UploadBatch, parse_upload_log
+
+
+class FrameCollection(msgspec.Struct, eq=False, gc=False):
+    """The grants and the upload log of a frame: see polefuse.wire.reassembly."""
+
+    frame: int
+    capture_ns: int
+    plan: FramePlan
+    owner_node: int
+    is_owned: bool = False  # by this incarnation, not an earlier one of the same node
+    pole_ids: Sequence[int] = ()  # by row
+    grant_sets: Sequence[GrantSet] = ()  # the frame grants, and the known windows that cover frame
+    batch_ns: int = 0  # the batch after which the owner next considers closing the frame
+    is_closed: bool = False  # this replica has proposed the frame, or learned its decision
+    log: bytearray = msgspec.field(default_factory=bytearray)
+    # Per row, a 64-bit word with a bit per ordinal.
+    received_masks: bytearray = msgspec.field(default_factory=bytearray)
+    # The parts of log that came from poles.
+    direct_logs: list[bytes] = msgspec.field(default_factory=list)
+    _relaying_nodes: set[int] = msgspec.field(default_factory=set)
+    _taken_bytes: int = 0
+    _batch: UploadBatch | None = None
+
+    def __post_init__(self) -> None:
+        self.batch_ns = self.capture_ns + self.plan.first_batch_offset_ns
+        self.received_masks = bytearray(8 * len(self.pole_ids))
+
+    @property
+    def has_arrivals(self) -> bool:
+        """Whether log has grown since the last take_batch."""
+        return len(self.log) > self._taken_bytes
+
+    def add_direct_log(self, log: bytes) -> None:
+        """Append uploads that came from poles."""
+        self.direct_logs.append(log)
+        self.log += log
+
+    def add_relayed_log(self, node: int, log: bytes) -> None:
+        """Append uploads that came through the replica on node."""
+        self._relaying_nodes.add(node)
+        self.log += log
+
+    def find_delivering_nodes(self, local_node: int) -> set[int]:
+        """Return the nodes through which an upload has come to the replica on local_node."""
+        return self._relaying_nodes | ({local_node} if self.direct_logs else set())
+
+    def find_heard_poles(self, plan: Plan) -> NDArray[np.bool_]:
+        """Return, per pole, whether any of its data has arrived."""
+        return self._parse_log(plan).has_body
+
+    def take_batch(self, plan: Plan) -> UploadBatch:
+        """Parse, under the grants of plan, what was added since the previous call."""
+        batch = self._parse_log(plan)
+        self._taken_bytes, self._batch = len(self.log), None
+        return batch
+
+    def _parse_log(self, plan: Plan) -> UploadBatch:
+        if self._batch is None or len(self._batch.log) < len(self.log):
+            self._batch = parse_upload_log(self.log, self._taken_bytes, plan)
+        return self._batch

@@ -1,0 +1,203 @@
+"""Builds the plan of a proposal: reserves hellos, runs the planner and selects its grants."""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.constants import GRANT_WINDOW_FRAMES
+from polefuse.planner.centres import remove_centres
+from polefuse.planner.hints import SKIP_PERIOD_FRAMES
+from polefuse.planner.modes import PlanMode
+from polefuse.planner.ranges import remove_long_ranges
+from polefuse.planner.thinning import exclude_skipping_poles
+from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.sector.collection import FrameCollection
+from polefuse.sector.frame_plan import NO_GRANTS, FramePlan, GrantSet, encode_plan_part
+from polefuse.sector.grant_ledger import GrantLedger, select_window_rows
+from polefuse.sector.layout_changes import transfer_plan
+from polefuse.sector.pipeline import SectorPipeline
+from polefuse.sector.receivers import ReceiverMonitor
+from polefuse.sector.sessions import Roster, SessionTable
+from polefuse.sector.settings import SectorSettings
+from polefuse.sector.shedding import (
+    SHED_CLOSE_OFFSET_NS,
+    compute_served_count,
+    exclude_shed_frames,
+    is_frame_served,
+)
+from polefuse.wire.grant import pack_grants, unpack_grants
+from polefuse.wire.plan import Plan
+
+
+def _compute_added_bytes(plan: Plan, settings: SectorSettings, frame: int) -> NDArray[np.int64]:
+    """Return the bytes that each grant of plan adds to the reserved hellos of frame."""
+    hello_bytes = settings.compute_spare_hello_bytes(frame, settings.layout.pole_ids)
+    return np.asarray(np.maximum(plan.byte_limits - plan.replaces_hello * hello_bytes, 0))
+
+
+class _Draft:
+    """A planner's Plan, which it may return for many frames, and the grant sets taken from it."""
+
+    def __init__(
+        self, plan: Plan, settings: SectorSettings, roster: Roster, served_count: int
+    ) -> None:
+        self.plan, self.settings, self.roster = plan, settings, roster
+        self.served_count = served_count
+        served_plan = exclude_shed_frames(plan, settings.layout.phase_ns, served_count)
+        served_plan = remove_long_ranges(served_plan, roster.is_legacy)
+        self._granted_plan = remove_centres(served_plan, roster.is_legacy)
+        self._byte_limits: list[int] = plan.byte_limits.tolist()
+        self._rows = {row for row in roster.boots if self._byte_limits[row] > 0}
+        self._window_contents: dict[int, bytes] = {}  # by cohort
+
+    @property
+    def granted_count(self) -> int:
+        return len(self._rows)
+
+    def build_frame_grants(self, frame: int, ledger: GrantLedger) -> tuple[GrantSet, int]:
+        """Return the frame grants of the plan of frame, and the hello bytes that they use."""
+        added_bytes = self._byte_limits
+        if self.settings.hello_stride > 1:
+            added_bytes = _compute_added_bytes(self.plan, self.settings, frame).tolist()
+        rows = ledger.select_frame_rows(frame, self.settings, self._rows, added_bytes)
+        grants = self._build_grant_set(rows, self.roster.encoded_boots) if rows else NO_GRANTS
+        return grants, grants.total_bytes - sum(map(added_bytes.__getitem__, rows))
+
+    def build_window_content(self, frame: int) -> bytes:
+        """Return the encoded window grants of the plan of frame."""
+        if (cohort := frame % GRANT_WINDOW_FRAMES) not in self._window_contents:
+            candidates = self._rows.intersection(self.plan.is_repeatable.nonzero()[0].tolist())
+            content = b""
+            if rows := select_window_rows(frame, self.settings, candidates, self._byte_limits):
+                boots = encode_plan_part({row: self.roster.boots[row] for row in rows})
+                content = encode_plan_part(self._build_grant_set(rows, boots))
+            self._window_contents[cohort] = content
+        return self._window_contents[cohort]
+
+    def _build_grant_set(self, rows: list[int], boots: bytes) -> GrantSet:
+        total_bytes = sum(map(self._byte_limits.__getitem__, rows))
+        return GrantSet(rows, *pack_grants(self._granted_plan, rows), total_bytes, boots)
+
+
+class PlanBuilder:
+    """Holds the estimates, other than the planner's, on which plans depend."""
+
+    def __init__(
+        self, node: int, sessions: SessionTable, ledger: GrantLedger, load: WorkerLoad
+    ) -> None:
+        self.receivers = ReceiverMonitor(node)
+        self._load = load
+        self._sessions, self._ledger = sessions, ledger
+        # Of each cohort's newest window, proposed or decided.
+        self._served_counts = [SKIP_PERIOD_FRAMES] * GRANT_WINDOW_FRAMES
+        self._draft: _Draft | None = None
+        self._restored: tuple[Sequence[GrantSet], int, Plan] | None = None  # with its pole count
+
+    def adopt_plan(self, frame: int, plan: FramePlan) -> None:
+        """Continue from the choices of the replica that planned frame."""
+        self.receivers.adopt_exclusions(frame, plan.excluded_nodes)
+        self._served_counts[frame % GRANT_WINDOW_FRAMES] = plan.served_count
+
+    def build_plan(
+        self,
+        frame: int,
+        get_settings: Callable[[int], SectorSettings],
+        pipeline: SectorPipeline,
+        owner_node: int,
+        mode: PlanMode,
+        compute_latest_close_ns: Callable[[tuple[int, ...]], int],
+    ) -> FramePlan:
+        """Plan frame for the poles of pipeline.
+
+        get_settings returns the settings of a frame, and compute_latest_close_ns the last offset
+        from capture at which a frame with given receivers can close.
+        """
+        settings, last_settings = get_settings(frame), get_settings(frame + GRANT_WINDOW_FRAMES)
+        served_count = compute_served_count(self._load.frame_share)
+        # A frame is served only if all the windows that cover it include it.
+        lowest_count = min(served_count, *self._served_counts)
+        is_served = is_frame_served(frame, settings.layout.phase_ns, lowest_count)
+        self._served_counts[frame % GRANT_WINDOW_FRAMES] = served_count
+        draft = self._draft
+        # The plan of a shed frame only renews windows, for which the previous draft will do.
+        if is_served or not (
+            draft and draft.settings is settings and draft.served_count == served_count
+        ):
+            draft = self._run_planner(frame, settings, pipeline, mode, served_count)
+        has_window = settings.revision == last_settings.revision  # It stays within its epoch.
+        receivers: tuple[int, ...] = (owner_node,)  # A relay would cost two more wake-ups.
+        if self._load.level is not LoadLevel.OVERLOADED:
+            receivers = self.receivers.choose_receivers(settings, owner_node, draft.granted_count)
+        first_ns = last_ns = SHED_CLOSE_OFFSET_NS
+        frame_grants, replaced_bytes = NO_GRANTS, 0
+        if is_served:
+            latest_ns = compute_latest_close_ns(receivers)
+            first_ns, last_ns = pipeline.predict_batch_offsets_ns(draft.plan, latest_ns)
+            frame_grants, replaced_bytes = draft.build_frame_grants(frame, self._ledger)
+        return FramePlan(
+            receivers=receivers,
+            first_batch_offset_ns=first_ns,
+            last_batch_offset_ns=last_ns,
+            is_shed=not is_served,
+            served_count=served_count,
+            revision=last_settings.revision,
+            hello_bytes=settings.get_hello_bytes(frame) - replaced_bytes,
+            frame_grants=frame_grants,
+            window_content=draft.build_window_content(frame) if has_window else b"",
+            excluded_nodes=self.receivers.excluded_nodes,
+        )
+
+    def restore_plan(self, collection: FrameCollection, pole_count: int) -> Plan:
+        """Return the decided grants of collection, as a read-only Plan of pole_count poles."""
+        grant_sets = collection.grant_sets
+        if self._restored is None or self._restored[:2] != (grant_sets, pole_count):
+            content = b"".join([grants.content for grants in grant_sets])
+            rows = [row for grants in grant_sets for row in grants.pole_rows]
+            plan = unpack_grants(content, rows, pole_count)
+        else:
+            *_, plan = self._restored
+        self._restored = grant_sets, pole_count, plan
+        return exclude_skipping_poles(plan, collection.frame)
+
+    def sum_granted_bytes(self, collection: FrameCollection) -> int:
+        """Return the bytes that poles may send in the frame of collection, hellos included."""
+        plan = self.restore_plan(collection, len(collection.pole_ids))
+        return int(plan.byte_limits.sum()) + collection.plan.hello_bytes
+
+    def _run_planner(
+        self,
+        frame: int,
+        settings: SectorSettings,
+        pipeline: SectorPipeline,
+        mode: PlanMode,
+        served_count: int,
+    ) -> _Draft:
+        roster = self._sessions.get_roster(pipeline.pole_ids)
+        spare_hello_bytes = None
+        if settings.hello_stride > 1:
+            spare_hello_bytes = settings.compute_spare_hello_bytes(frame, pipeline.layout.pole_ids)
+            spare_hello_bytes[roster.is_legacy] = 0
+        plan = pipeline.plan_frame(
+            frame,
+            settings.compute_available_bytes(frame),
+            roster.is_booted,
+            self._sessions.take_hello_poles(),
+            mode,
+            roster.bundle_users,
+            self._sessions.extra_header_bytes,
+            spare_hello_bytes,
+        )
+        if pipeline.pole_ids != settings.pole_ids:
+            plan = transfer_plan(plan, pipeline.pole_ids, settings.pole_ids)
+            roster = self._sessions.get_roster(settings.pole_ids)
+        draft = self._draft
+        if not (
+            draft
+            and draft.plan is plan
+            and draft.settings is settings
+            and draft.roster is roster
+            and draft.served_count == served_count
+        ):
+            self._draft = draft = _Draft(plan, settings, roster, served_count)
+        return draft

@@ -1,0 +1,359 @@
+"""Closes the frames that replication asks for, and proposes their outcomes and plans."""
+
+from functools import partial
+from typing import Final
+
+from polefuse.config.site import Sector
+from polefuse.constants import EVIDENCE_WINDOW_FRAMES, PLAN_LEAD_FRAMES
+from polefuse.planner.modes import PlanMode
+from polefuse.replication.interface import Instant, ProposalRequest
+from polefuse.replication.limits import NEVER_NS
+from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.replica import Replica
+from polefuse.results.packing import pack_outcome, unpack_outcome
+from polefuse.results.tables import AbstainReason
+from polefuse.sector.bundles import SectorBundles
+from polefuse.sector.closing import CloseTimer
+from polefuse.sector.collection import FrameCollection
+from polefuse.sector.frame_plan import FramePlan, encode_frame_plan
+from polefuse.sector.ingest import Ingest
+from polefuse.sector.layout_changes import (
+    adopt_fusion_inputs,
+    find_departed_poles,
+    find_obsolete_poles,
+    transfer_outcome,
+)
+from polefuse.sector.outcomes import DecidedOutcomes
+from polefuse.sector.pipeline import SectorPipeline
+from polefuse.sector.plan_builder import PlanBuilder
+from polefuse.sector.relay import RelayMessage
+from polefuse.sector.sessions import SessionTable
+from polefuse.sector.settings import SectorSettings, decode_settings
+from polefuse.sector.shedding import (
+    EARLIEST_PROPOSAL_OFFSET_NS,
+    choose_plan_mode,
+    compute_served_count,
+    is_frame_served,
+)
+from polefuse.sector.status import SectorCounters
+from polefuse.storage.values import Configuration, Owner
+from polefuse.wire.plan import Plan
+
+_CACHED_SETTINGS_COUNT: Final = 4
+
+
+class FrameProposer:
+    """Answers ProposalRequests in frame order. Times are on the group clock."""
+
+    def __init__(
+        self,
+        replica: Replica,
+        settings: SectorSettings,
+        bundles: SectorBundles,
+        plans: PlanBuilder,
+        ingest: Ingest,
+        sessions: SessionTable,
+        counters: SectorCounters,
+        load: WorkerLoad,
+    ) -> None:
+        self.deadline_ns = NEVER_NS
+        self.proposed_collection: FrameCollection | None = None
+        self.calibration_snapshot = b""  # to be restored before the next frame is fused
+        self.outcomes = DecidedOutcomes(self.get_settings)
+        self._replica, self._bundles, self._load = replica, bundles, load
+        self._plans, self._ingest, self._counters = plans, ingest, counters
+        self._sessions = sessions
+        self._is_takeover: dict[int, bool] = {}  # by requested frame
+        self._proposals: dict[int, tuple[bytes, bytes, Owner]] = {}  # by undecided frame
+        self._close_timer: CloseTimer | None = None  # of the oldest requested frame
+        model_hash = bundles.list_hashes(settings)[0]
+        self._settings = {settings.build_configuration(model_hash).payload: settings}
+        self._pipeline_settings = self._target = self._early_target = settings
+        self._restored_target: Configuration | None = None
+        self._restored_settings: SectorSettings | None = None  # decoded from _restored_target
+        self.pipeline = self._create_pipeline(settings)
+        self._earlier_refused_birth_count = 0
+
+    @property
+    def fused_sector(self) -> Sector:
+        """The sector whose poses pipeline uses."""
+        return self._pipeline_settings.sector
+
+    @property
+    def refused_birth_count(self) -> int:
+        """The total of all pipelines so far."""
+        return self._earlier_refused_birth_count + int(self.pipeline.fusion.refused_birth_count)
+
+    def set_target(self, settings: SectorSettings) -> None:
+        """Adopt the settings of the site file, whose budget limits that of earlier epochs."""
+        previous = self._target
+        if (
+            settings.sector.budget_bytes != previous.sector.budget_bytes
+            or settings.pole_ids != previous.pole_ids
+        ):
+            self._settings.clear()
+        self._target = settings
+
+    def adopt_blocked_target(self, frame: int) -> None:
+        """Use the target's bundles and geometry without an epoch if a member of frame is down."""
+        if self._early_target is not self._target and self._replica.is_member_down(frame):
+            self._early_target = self._target
+            if self.get_settings(frame).revision < self._target.revision:
+                self._settings.clear()
+
+    def get_settings(self, frame: int) -> SectorSettings:
+        """Return the settings of the epoch of frame, or the newest used if it is unknown."""
+        if (target := self._replica.restored_target) and target is not self._restored_target:
+            self._restored_target, self._restored_settings = target, decode_settings(target)
+            self._settings.clear()
+        epoch = self._replica.get_epoch(frame)
+        if epoch is None or not (payload := epoch.configuration.payload):
+            return self._pipeline_settings
+        if payload not in self._settings:
+            if len(self._settings) >= _CACHED_SETTINGS_COUNT:
+                del self._settings[next(iter(self._settings))]
+            settings = decode_settings(epoch.configuration).limit_budget(self._target)
+            targets = self._restored_settings or settings, self._early_target
+            for later in sorted(targets, key=lambda item: item.revision):
+                settings = adopt_fusion_inputs(settings, later)
+            self._settings[payload] = settings
+        return self._settings[payload]
+
+    def update_requests(self, time_ns: int, requests: list[ProposalRequest]) -> None:
+        """Add requests, and remove those whose frames have been decided."""
+        decided_frame = self.outcomes.newest_frame
+        pending = self._is_takeover | dict(requests)
+        self._is_takeover = {key: value for key, value in pending.items() if key > decided_frame}
+        self._proposals = {
+            key: value for key, value in self._proposals.items() if key > decided_frame
+        }
+        self.update_deadline(time_ns)
+
+    def update_deadline(self, time_ns: int) -> None:
+        """Set deadline_ns after a request, a decision or a relay."""
+        if not self._is_takeover:
+            self.deadline_ns = NEVER_NS
+            return
+        collection = self._ingest.collections.get(min(self._is_takeover))
+        if collection and collection.plan.is_shed:
+            deadline_ns = collection.batch_ns
+        else:
+            previous_frame = max([self.outcomes.newest_frame, *self._proposals])
+            deadline_ns = self._get_close_timer().get_deadline_ns(previous_frame)
+        # Lag is measured from deadline_ns, so it is never earlier than the frame became due.
+        self.deadline_ns = max(deadline_ns, min(time_ns, self.deadline_ns))
+
+    def handle_deadline(self, now: Instant, time_ns: int) -> dict[int, RelayMessage]:
+        """Propose the oldest requested frame, or return requests for another batch, by node."""
+        self._ingest.process_datagrams(time_ns, time_ns - now.monotonic_ns)
+        for earlier in self._ingest.open_collections:
+            if earlier.frame >= min(self._is_takeover):
+                break
+            # Fusion cannot go back, so a takeover of this frame would otherwise have to abstain.
+            if earlier.direct_logs and earlier.frame not in self._proposals:
+                self._is_takeover[earlier.frame] = True
+        self._propose_shed_frames(now, time_ns)
+        self.update_deadline(time_ns)
+        if time_ns < self.deadline_ns:
+            return {}
+        closing, requests = self._get_close_timer(), {}
+        collection, node = closing.collection, self._replica.identity.node
+        is_abstaining = self.outcomes.result_frame < self.outcomes.newest_frame
+        if collection.is_closed or closing.check_close(time_ns, self.pipeline, is_abstaining):
+            self._propose_frame(now, time_ns, collection, closing.plan)
+            self._propose_shed_frames(now, time_ns)
+        else:
+            self.announce_close(collection)
+            if closing.is_request_due:
+                message = RelayMessage(requested_batches_ns={collection.frame: collection.batch_ns})
+                members = self.get_settings(collection.frame).members
+                requests = {peer: message for peer in members if peer != node}
+        self.update_deadline(time_ns)
+        return requests
+
+    def announce_close(self, collection: FrameCollection) -> None:
+        """Tell the register of the batch of collection, from which it times a takeover."""
+        offset_ns = collection.batch_ns - collection.capture_ns
+        self._replica.expect_close(collection.frame, offset_ns, collection.plan.receivers)
+
+    def _get_close_timer(self) -> CloseTimer:
+        frame = min(self._is_takeover)
+        # The epoch of frame may have been learned since its timer was created.
+        if self.get_settings(frame).revision != self._pipeline_settings.revision:
+            self._close_timer = None
+        if self._close_timer is None or self._close_timer.collection.frame != frame:
+            collection = self._prepare_frame(frame)
+            plan = self._plans.restore_plan(collection, self.pipeline.layout.pole_count)
+            node = self._replica.identity.node
+            delays_ns = {
+                peer: self._replica.get_round_trip_ns(peer) // 2
+                for peer in collection.plan.receivers
+                if peer not in (node, collection.owner_node)
+            }
+            self._close_timer = CloseTimer(
+                node,
+                collection,
+                plan,
+                delays_ns,
+                self._ingest.relayed_batches_ns,
+                min(self._replica.latest_proposal_offset_ns, self._load.latest_close_offset_ns),
+            )
+        return self._close_timer
+
+    def _propose_shed_frames(self, now: Instant, time_ns: int) -> None:
+        """Propose the next frames while they are shed, so that they share a message and a write."""
+        while self._is_takeover:
+            collection = self._ingest.collections.get(frame := min(self._is_takeover))
+            if collection is None or not self._is_shed(time_ns, collection):
+                return
+            if time_ns < collection.capture_ns + EARLIEST_PROPOSAL_OFFSET_NS:
+                return
+            self._propose_frame(now, time_ns, self._prepare_frame(frame), None)
+
+    def _is_shed(self, time_ns: int, collection: FrameCollection) -> bool:
+        """An overloaded worker does not wait for its plans to take effect."""
+        load = self._load
+        if collection.plan.is_shed or load.level is not LoadLevel.OVERLOADED:
+            return collection.plan.is_shed
+        served_count = compute_served_count(load.frame_share)
+        is_served = is_frame_served(collection.frame, self.pipeline.layout.phase_ns, served_count)
+        is_late = time_ns - collection.capture_ns > load.latest_fusion_offset_ns
+        return not is_served or is_late or load.is_backlogged
+
+    def _propose_frame(
+        self, now: Instant, time_ns: int, collection: FrameCollection, grants: Plan | None
+    ) -> None:
+        """Propose the frame of collection. grants is None if the frame is shed."""
+        frame = collection.frame
+        is_takeover = self._is_takeover.pop(frame)
+        # A takeover of a frame that this replica has already proposed reuses that proposal.
+        if frame not in self._proposals:
+            self._proposals[frame] = self._build_proposal(
+                now, time_ns, collection, grants, is_takeover
+            )
+            self._counters.proposed_frame_count += 1
+            if grants is not None:
+                self.proposed_collection = collection
+        self._replica.propose_outcome(now, frame, *self._proposals[frame])
+
+    def _build_proposal(
+        self,
+        now: Instant,
+        time_ns: int,
+        collection: FrameCollection,
+        grants: Plan | None,
+        is_takeover: bool,
+    ) -> tuple[bytes, bytes, Owner]:
+        plans, pipeline = self._plans, self.pipeline
+        collection.is_closed = True
+        is_skipping = self._load.level is LoadLevel.OVERLOADED
+        # In an overload, uploads are missing because their grants were late.
+        if grants is not None and not is_skipping:
+            plans.receivers.observe_frame(collection)
+        frame = collection.frame + PLAN_LEAD_FRAMES
+        plans.receivers.observe_members(
+            self._replica.is_member_down(frame), self._replica.avoided_nodes
+        )
+        load = self._load
+        if is_takeover:
+            load.record_takeover(now.monotonic_ns)
+        # An owner that is starved of uploads or of CPU time lets a peer try.
+        next_owner = self._replica.choose_next_owner(
+            now,
+            collection.frame,
+            plans.receivers.is_starved and not (is_takeover or is_skipping),
+            load.prefers_other_owner and not is_takeover,
+        )
+        is_on_time = time_ns - collection.capture_ns <= load.latest_fusion_offset_ns
+        has_busy_peer = self._replica.has_busy_peer(collection.frame, collection.plan.receivers)
+        mode = choose_plan_mode(load.level, has_busy_peer)
+        is_overload = is_skipping or collection.plan.is_shed
+        self._counters.overload_frame_count += is_overload
+        self._counters.economy_frame_count += mode != PlanMode.NORMAL
+        is_failover = is_takeover and not collection.has_arrivals
+        if grants is not None and is_on_time and collection.frame > pipeline.fusion.newest_frame:
+            reason = AbstainReason.FAILOVER if is_failover else AbstainReason.NO_EVIDENCE
+            if is_skipping:
+                # With skipped frames in the evidence window, one missing upload is an abstain.
+                reason = AbstainReason.OVERLOAD
+            self._record_foreign_repeats(collection)
+            pipeline.views.set_duplicate_poles(
+                self._sessions.list_duplicate_poles(collection.frame)
+            )
+            outcome = pipeline.fuse_frame(collection, grants, reason)
+            self.outcomes.record_proposal(collection.frame, self._pipeline_settings)
+        else:
+            is_overload |= not (is_on_time or is_failover) and load.level >= LoadLevel.ECONOMY
+            outcome = pipeline.build_abstain(
+                AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
+            )
+        if self._pipeline_settings.is_empty:
+            # Without a model hash it differs from the outage outcome, and so counts as served.
+            outcome = self._pipeline_settings.build_abstain("", AbstainReason.NO_EVIDENCE)
+        if restored := self._find_later_restore():
+            unpacked = unpack_outcome(outcome)
+            outcome = pack_outcome(transfer_outcome(unpacked, self._pipeline_settings, restored))
+        plan = plans.build_plan(
+            frame,
+            self.get_settings,
+            pipeline,
+            next_owner.node,
+            mode,
+            partial(self._replica.compute_latest_close_offset_ns, next_owner.node),
+        )
+        return outcome, encode_frame_plan(plan), next_owner
+
+    def _find_later_restore(self) -> SectorSettings | None:
+        """Return the settings of a restore that has revived the pipeline's earlier epoch."""
+        restored, revision = self._restored_settings, self._pipeline_settings.revision
+        return restored if restored and restored.revision > revision else None
+
+    def _record_foreign_repeats(self, collection: FrameCollection) -> None:
+        """Count the token-less uploads that this replica received for another owner's frames."""
+        if not self.outcomes.is_result_foreign:
+            return
+        first_frame = collection.frame - EVIDENCE_WINDOW_FRAMES + 1
+        for frame in range(first_frame, min(collection.frame, self.outcomes.newest_frame + 1)):
+            earlier = self._ingest.collections.get(frame)
+            if earlier and earlier.pole_ids == collection.pole_ids:
+                self.pipeline.views.record_repeats(frame, earlier.log)
+
+    def _create_pipeline(self, settings: SectorSettings) -> SectorPipeline:
+        model = self._bundles.get_model(settings)
+        return SectorPipeline(
+            settings.layout,
+            model,
+            settings.policy,
+            settings.sector.hello_period,
+            self.outcomes,
+            self._counters,
+            self._bundles,
+        )
+
+    def _prepare_frame(self, frame: int) -> FrameCollection:
+        """Switch the pipeline to the layout of frame, and return the frame's uploads."""
+        settings, previous = self.get_settings(frame), self._pipeline_settings
+        if settings is not previous:
+            self._pipeline_settings = settings
+            has_new_layout = settings.sector.intersections != previous.sector.intersections
+            get_model = self._bundles.get_model
+            has_new_model = get_model(settings).hash != get_model(previous).hash
+            if has_new_layout or has_new_model or settings.policy != previous.policy:
+                if not self.calibration_snapshot:
+                    self.calibration_snapshot = self.pipeline.fusion.calibration.pack_snapshot()
+                self._earlier_refused_birth_count = self.refused_birth_count
+                fusion, self.pipeline = self.pipeline.fusion, self._create_pipeline(settings)
+                self.pipeline.predecessor = previous.layout, fusion
+            self.pipeline.is_departed = find_departed_poles(settings, self._early_target)
+            if restored := self._find_later_restore():
+                self.pipeline.is_departed |= find_obsolete_poles(settings, restored)
+        if self.calibration_snapshot:
+            self.pipeline.fusion.calibration.restore_snapshot(self.calibration_snapshot)
+            self.calibration_snapshot = b""
+        # The plan has other rows if it was applied before this replica learned the frame's epoch.
+        collection = self._ingest.collections.get(frame)
+        if collection and collection.pole_ids == settings.pole_ids:
+            return collection
+        node = self._replica.identity.node
+        empty_plan = FramePlan((node,), first_batch_offset_ns=0)
+        return FrameCollection(frame, settings.layout.get_capture_ns(frame), empty_plan, node)

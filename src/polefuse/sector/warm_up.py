@@ -1,0 +1,93 @@
+"""Compiles a sector's kernels, or loads them from the cache, before any deadline applies."""
+
+import numpy as np
+
+from polefuse.codec.bundle import BUILT_IN_NAMES, ModelBundle, load_bundle
+from polefuse.config.layout import SectorLayout
+from polefuse.config.site import HELLO_PERIOD_STEP
+from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.planner.modes import PlanMode
+from polefuse.planner.thinning import exclude_skipping_poles
+from polefuse.results.packing import pack_outcome, unpack_outcome
+from polefuse.results.rendering import render_results
+from polefuse.results.row_stream import split_outcome
+from polefuse.results.tables import AbstainReason, ObjectTable
+from polefuse.sector.bundles import SectorBundles
+from polefuse.sector.collection import FrameCollection
+from polefuse.sector.frame_plan import FramePlan
+from polefuse.sector.outcomes import DecidedOutcomes
+from polefuse.sector.pipeline import SectorPipeline
+from polefuse.sector.status import SectorCounters
+from polefuse.wire.body import EMPTY_BODY
+from polefuse.wire.grant import pack_grants, unpack_grants
+from polefuse.wire.hello import compute_bundle_tag
+from polefuse.wire.reassembly import pack_log_entry
+
+# The planner runs its allocation kernels only if the budget binds.
+_BINDING_BUDGET_BYTES = 300
+_AMPLE_BUDGET_BYTES = 1_000_000
+
+
+def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
+    """Compile every kernel that bundle, or one that is rolled out later, can reach."""
+    # Which kernels run depends on the token sizes: only large ones make the budget bind.
+    loaded = {item.hash: item for item in (bundle, *map(load_bundle, BUILT_IN_NAMES))}
+    for model in loaded.values():
+        _run_pipeline(model, loaded, policy)
+
+
+def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: str) -> None:
+    """Run the pipeline of a two-pole sector through a rollout, a takeover and late uploads."""
+    layout = SectorLayout(
+        sector=0,
+        phase_ns=0,
+        intersection_ids=np.arange(1),
+        intersection_xy_m=np.zeros((1, 2)),
+        pole_ids=np.arange(2),
+        pole_intersection_rows=np.zeros(2, np.int64),
+        pole_xy_m=np.array([[10.0, 10.0], [-10.0, -10.0]]),
+        pole_heading_rad=np.zeros(2),
+    )
+    outcomes = DecidedOutcomes()
+    pipeline = SectorPipeline(
+        layout,
+        bundle,
+        policy,
+        HELLO_PERIOD_STEP,
+        outcomes,
+        SectorCounters(),
+        SectorBundles(bundle, loaded),
+    )
+    pipeline.build_abstain(AbstainReason.OVERLOAD)
+    users = {compute_bundle_tag(bundle_hash): np.array([False, True]) for bundle_hash in loaded}
+    for frame in range(PLAN_LEAD_FRAMES, 4 * PLAN_LEAD_FRAMES, PLAN_LEAD_FRAMES):
+        pipeline.plan_frame(
+            frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), PlanMode.MINIMAL
+        )
+        pipeline.plan_frame(
+            frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), PlanMode.NORMAL, users
+        )
+        plan = pipeline.plan_frame(
+            frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1}, PlanMode.NORMAL
+        )
+        plan = unpack_grants(pack_grants(plan, [0, 1])[0], [0, 1], layout.pole_count)
+        plan = exclude_skipping_poles(plan, frame)
+        frame_plan = FramePlan((0,), 0)
+        collection = FrameCollection(frame, layout.get_capture_ns(frame), frame_plan, owner_node=0)
+        collection.log += pack_log_entry((0, 0, True, EMPTY_BODY))
+        pipeline.predict_batch_offsets_ns(plan, 0)
+        pipeline.is_nearly_complete(collection, plan, 1.0)
+        outcome = _add_object(pipeline.fuse_frame(collection, plan, AbstainReason.NONE))
+        collection.log += pack_log_entry((1, 0, True, EMPTY_BODY))
+        outcomes.add_outcome(frame, outcome, is_own=False)
+        pipeline.views.record_repeats(frame, collection.log)
+        outcomes.list_intersections()
+        render_results(outcome, frame)
+        split_outcome(outcome, frame)
+
+
+def _add_object(packed: bytes) -> bytes:
+    """Return the outcome packed with one arbitrary object, from which slots can be seeded."""
+    outcome = unpack_outcome(packed)
+    columns = (np.ones((1, *column.shape[1:]), column.dtype) for column in outcome.objects[1:])
+    return pack_outcome(outcome._replace(objects=ObjectTable._make((np.arange(2), *columns))))

@@ -1,0 +1,1 @@
+"""A node's copy of the site configuration, and its propagation."""

@@ -1,0 +1,34 @@
+"""The sectors that a data directory's stored configuration assigns to its node."""
+
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+
+from polefuse.config.site import Sector
+from polefuse.server.configuration.store import StoredConfiguration
+
+CONFIGURATION_FILE_NAME: Final = "configuration.json"
+
+
+class NodeAssignment(NamedTuple):
+    content: bytes  # of the configuration file
+    sectors: list[Sector]  # with a current or a retiring replica on the node
+    site_bundle: str
+
+
+def read_assignment(data_path: Path) -> NodeAssignment | None:
+    """Return the assignment in the data directory, or None if its file is missing or damaged."""
+    try:
+        content = (data_path / CONFIGURATION_FILE_NAME).read_bytes()
+        stored = msgspec.json.decode(content, type=StoredConfiguration)
+    except (OSError, ValueError):
+        return None
+    if not stored.is_intact:
+        return None
+    sectors = [
+        sector
+        for sector in stored.configuration.site.sectors
+        if any(replica.node == stored.node for replica in sector.replicas + sector.retiring)
+    ]
+    return NodeAssignment(content, sectors, stored.configuration.site.bundle)

@@ -1,0 +1,1 @@
+"""A node's sockets, peer links and TLS credentials."""

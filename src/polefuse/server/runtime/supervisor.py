@@ -1,0 +1,348 @@
+"""A node's parent process, which starts and restarts the workers and holds the configuration."""
+
+import contextlib
+import gc
+import logging
+import math
+import multiprocessing
+import resource
+import signal
+import socket
+import sys
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from http import HTTPStatus
+from multiprocessing.connection import wait
+from multiprocessing.process import BaseProcess
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from polefuse import __version__
+from polefuse.bundles.store import BundleStore
+from polefuse.codec.bundle import load_bundle
+from polefuse.config.configuration import Configuration, SharedConfiguration
+from polefuse.config.site import Node
+from polefuse.config.site_directory import SiteDirectory
+from polefuse.config.votes import Proposal, Vote
+from polefuse.errors import InputError
+from polefuse.logs import configure_logging, log_error, log_info
+from polefuse.native.calls import cache_result_types
+from polefuse.sector.warm_up import compile_kernels
+from polefuse.server.configuration.store import ConfigurationStore
+from polefuse.server.disk.data_directory import DataDirectory
+from polefuse.server.disk.run_record import (
+    initialize_group_time,
+    read_group_ns,
+    record_run_end,
+    start_exit_recorder,
+)
+from polefuse.server.network.credentials import InstalledCredentials
+from polefuse.server.network.sockets import (
+    WorkerListeners,
+    bind_listeners,
+    bind_socket,
+    get_listen_host,
+)
+from polefuse.server.runtime.control import ChangeReply, RequestKind, WorkerChannel
+from polefuse.server.runtime.cores import pin_process, select_cores
+from polefuse.server.runtime.environment import NodeEnvironment, get_cache_directory
+from polefuse.server.runtime.network_warm_up import compile_network_kernels
+from polefuse.server.runtime.node_context import NodeContext
+from polefuse.server.runtime.worker import run_worker
+from polefuse.server.runtime.worker_configuration import (
+    WorkerConfiguration,
+    build_worker_configurations,
+)
+from polefuse.server.status.exchange import StatusExchange
+
+# A worker that fails at start is restarted at this interval; any other at once.
+_MIN_START_INTERVAL_S: Final = 1.0
+_CHECK_INTERVAL_S: Final = 0.5
+# A worker's silence is counted in checks, so that a pause of the whole node counts as one.
+_MAX_SILENT_CHECKS: Final = 30
+_SAVE_RETRY_INTERVAL_S: Final = 5.0
+_STOP_TIMEOUT_S: Final = 3.0
+_STOP_SIGNALS: Final = (signal.SIGINT, signal.SIGTERM)
+_UNVERIFIED_REASON: Final = (
+    "its configuration.json is damaged; it waits for its peers or `site pull`"
+)
+_LOST_REVISIONS_REASON: Final = (
+    "its data directory lacks a revision that it has used; it waits for its peers or `site restore`"
+)
+
+
+@dataclass
+class _WorkerProcess:
+    process: BaseProcess
+    channel: WorkerChannel
+
+
+class _Supervisor:
+    """Runs without threads, because it forks the workers from its own warmed-up memory."""
+
+    def __init__(
+        self, context: NodeContext, store: ConfigurationStore, listeners: list[WorkerListeners]
+    ) -> None:
+        self._context = context
+        self._store = store
+        self._worker_configurations = self._build_worker_configurations()
+        self._listeners = listeners
+        self._workers: dict[int, _WorkerProcess] = {}
+        self._next_start_s = [-math.inf] * context.node.workers
+        self._next_check_s = self._next_save_s = -math.inf
+        self._fixed_settings = _get_fixed_settings(store.configuration, context.node)
+
+    def run_workers(self) -> None:
+        """Keep all workers running until an exception, such as KeyboardInterrupt, ends them."""
+        try:
+            while True:
+                self._context.data_directory.verify_lock()
+                for index, start_s in enumerate(self._next_start_s):
+                    if index not in self._workers and time.monotonic() >= start_s:
+                        self._start_worker(index)
+                if time.monotonic() >= self._next_check_s:
+                    self._run_checks()
+                self._handle_requests()
+        finally:
+            end_ns = read_group_ns(self._context)
+            for worker in self._workers.values():
+                worker.process.terminate()
+            for worker in self._workers.values():
+                worker.process.join(_STOP_TIMEOUT_S)
+                worker.process.kill()
+            record_run_end(self._context, end_ns, is_final=True)
+
+    def _build_worker_configurations(self) -> list[WorkerConfiguration]:
+        configuration, context = self._store.configuration, self._context
+        credentials = context.installed_credentials.select_credentials(configuration.access)
+        has_lost_revisions = self._store.has_lost_revisions
+        reason = _LOST_REVISIONS_REASON if has_lost_revisions else ""
+        reason = reason if self._store.is_verified else _UNVERIFIED_REASON
+        workers = build_worker_configurations(
+            configuration, context.node, credentials, self._store.revocations
+        )
+        return [
+            worker._replace(
+                outdated_reason=reason,
+                has_lost_revisions=has_lost_revisions,
+                lost_access_revision=self._store.get_lost_access_revision(),
+                added_sector_ids=self._store.added_sector_ids,
+                is_placeholder=self._store.is_placeholder,
+                lacks_earlier_votes=self._store.get_vote().lacks_earlier_votes,
+            )
+            for worker in workers
+        ]
+
+    def _start_worker(self, index: int) -> None:
+        channel = WorkerChannel()
+        process = multiprocessing.get_context("fork").Process(
+            target=self._enter_worker, args=(index, channel)
+        )
+        process.start()
+        channel.worker_socket.close()
+        self._workers[index] = _WorkerProcess(process, channel)
+        self._next_start_s[index] = time.monotonic() + _MIN_START_INTERVAL_S
+
+    def _enter_worker(self, index: int, channel: WorkerChannel) -> None:
+        # A worker detects the supervisor's death as end of file, so it must hold no other end.
+        channel.socket.close()
+        for worker in self._workers.values():
+            worker.channel.socket.close()
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        if self._context.cores:
+            pin_process(self._context.cores[index])
+        configuration, listeners = self._worker_configurations[index], self._listeners[index]
+        run_worker(self._context, index, configuration, listeners, channel.worker_socket)
+
+    def _run_checks(self) -> None:
+        self._next_check_s = time.monotonic() + _CHECK_INTERVAL_S
+        if time.monotonic() >= self._next_save_s:
+            self._next_save_s = time.monotonic() + _SAVE_RETRY_INTERVAL_S
+            with contextlib.suppress(OSError):
+                self._store.save_configuration()
+        self._store.maintain_reserve()
+        self._context.status.publish_supervisor_usage()
+        for index, worker in self._workers.items():
+            worker.channel.flush_messages()
+            if self._context.status.count_silent_checks(index) == _MAX_SILENT_CHECKS:
+                log_error("worker_unresponsive", worker=index)
+                worker.process.kill()
+
+    def _handle_requests(self) -> None:
+        sockets = [worker.channel.socket for worker in self._workers.values()]
+        readable = wait(sockets, max(self._next_check_s - time.monotonic(), 0))
+        for index, worker in list(self._workers.items()):
+            if worker.channel.socket not in readable:
+                continue
+            try:
+                kind, body = worker.channel.receive_request()
+            except OSError:
+                self._remove_worker(index)
+            else:
+                worker.channel.send_message(self._handle_request(kind, body))
+
+    def _remove_worker(self, index: int) -> None:
+        worker = self._workers.pop(index)
+        worker.channel.socket.close()
+        worker.process.join(_STOP_TIMEOUT_S)
+        self._context.status.record_worker_exit(index)
+        log_error("worker_exited", worker=index, exit_code=worker.process.exitcode)
+
+    def _handle_request(self, kind: RequestKind, body: bytes) -> ChangeReply:
+        self._context.data_directory.verify_lock()
+        store = self._store
+        previous = _get_distributed_state(store)
+        try:
+            try:
+                if kind is RequestKind.PROPOSAL:
+                    vote = store.record_vote(msgspec.json.decode(body, type=Proposal))
+                    return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(vote))
+                if kind is RequestKind.VOTE:
+                    return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(store.get_vote()))
+                if kind is RequestKind.PEER_VOTES:
+                    store.recover_vote(msgspec.json.decode(body, type=dict[int, Vote]))
+                elif kind is RequestKind.DECISIONS:
+                    store.adopt_accepted_proposal(msgspec.json.decode(body, type=set[str]))
+                elif kind is RequestKind.RECOVERY:
+                    store.recover_lost_revisions()
+                else:
+                    offered = msgspec.json.decode(body, type=SharedConfiguration)
+                    store.adopt_shared_configuration(offered)
+            finally:
+                # A revocation takes effect before it is saved, since the disk may fail or stall.
+                if previous != _get_distributed_state(store):
+                    self._distribute_configuration(store.configuration)
+                store.save_configuration()
+        except (msgspec.DecodeError, UnicodeError) as error:
+            return ChangeReply(HTTPStatus.BAD_REQUEST, str(error))
+        except InputError as error:
+            return ChangeReply(HTTPStatus.CONFLICT, str(error))
+        except OSError as error:
+            return ChangeReply(HTTPStatus.INSUFFICIENT_STORAGE, f"{kind.value} not saved: {error}")
+        return ChangeReply(HTTPStatus.OK)
+
+    def _distribute_configuration(self, configuration: Configuration) -> None:
+        if _get_fixed_settings(configuration, self._context.node) != self._fixed_settings:
+            self._store.save_configuration()
+            raise SystemExit(
+                "error: the node started with the host, port, workers or bundle of an edited "
+                "site.toml; its next start uses the configuration that it has now fetched"
+            )
+        self._worker_configurations = self._build_worker_configurations()
+        for index, worker in self._workers.items():
+            worker.channel.send_message(self._worker_configurations[index])
+        log_info(
+            "configuration_changed",
+            site_revision=configuration.site.revision,
+            access_revision=configuration.access.revision,
+        )
+
+
+def _get_distributed_state(store: ConfigurationStore) -> tuple[object, ...]:
+    """Return the values of store on which the workers' configurations depend."""
+    lacks_earlier_votes = store.get_vote().lacks_earlier_votes
+    return (
+        store.configuration,
+        store.revocations,
+        store.is_verified,
+        store.has_lost_revisions,
+        lacks_earlier_votes,
+    )
+
+
+def _select_node(configuration: Configuration, installed: Node) -> Node:
+    """Return the entry of the node installed in configuration, unless it has been removed."""
+    return next((node for node in configuration.site.nodes if node.id == installed.id), installed)
+
+
+def _get_fixed_settings(configuration: Configuration, installed: Node) -> tuple[str | int, ...]:
+    """Return the settings that a node reads only when it starts."""
+    node = _select_node(configuration, installed)
+    return node.host, node.port, node.workers, configuration.site.bundle
+
+
+def run_node(
+    site_directory: Path,
+    node: str | int,
+    data_directory: Path,
+    environment: NodeEnvironment | None = None,
+    listen_host: str | None = None,
+    cores: Sequence[int] = (),
+) -> None:
+    """Run the node with that name or ID. SIGINT and SIGTERM end it with SystemExit(0).
+
+    Call it from a process without other threads. listen_host defaults to the node's host if that
+    is a loopback address, and to all interfaces otherwise. Worker i is pinned to cores[i].
+    """
+    for stop_signal in _STOP_SIGNALS:
+        signal.signal(stop_signal, lambda *_: sys.exit(0))
+    raise_descriptor_limit()
+    cache_result_types()
+    cache_directory = get_cache_directory()
+    directory = SiteDirectory(site_directory)
+    installed = Configuration(directory.load_site(), directory.load_access())
+    installed_node = installed.site.get_node(node)
+    configure_logging(logging.StreamHandler(), node=installed_node.name)
+    installed_credentials = InstalledCredentials(directory, installed_node)
+    locked_directory = DataDirectory(data_directory)
+    locked_directory.acquire_lock()
+    store = ConfigurationStore(data_directory, installed_node.id, installed, cache_directory)
+    locked_directory.distribute_restored_marker()  # The store has read it.
+    configuration = store.configuration
+    local_node = _select_node(configuration, installed_node)
+    site_bundle = directory.resolve_bundle(configuration.site)
+    bundles = BundleStore(site_bundle, data_directory, site_directory, store.host_bundle_directory)
+    context = NodeContext(
+        node=local_node,
+        listen_host=get_listen_host(local_node, listen_host),
+        cores=select_cores(local_node, cores),
+        data_directory=locked_directory,
+        installed_credentials=installed_credentials,
+        bundles=bundles,
+        environment=environment or NodeEnvironment(),
+        status=StatusExchange(local_node, bundles.site_bundle.hash, data_directory),
+    )
+    initialize_group_time(context)
+    listeners = bind_listeners(context.listen_host, local_node)
+    _check_pole_ports(context, configuration)
+    log_info(
+        "node_starting",
+        version=__version__,
+        site_revision=configuration.site.revision,
+        model=bundles.site_bundle.hash,
+    )
+    compile_kernels(bundles.site_bundle, configuration.site.policy)
+    compile_network_kernels()
+    supervisor = _Supervisor(context, store, listeners)
+    # Keeps the collector from visiting, and thereby copying, the pages shared with the workers.
+    gc.freeze()
+    start_exit_recorder(context)
+    log_info("node_started", url=local_node.get_api_url(), workers=local_node.workers)
+    supervisor.run_workers()
+
+
+def prepare_node(site_directory: Path, node: str | int) -> None:
+    """Check the node's installed files and compile its kernels. The node may be running."""
+    directory = SiteDirectory(site_directory)
+    site = directory.load_site()
+    InstalledCredentials(directory, site.get_node(node)).select_credentials(directory.load_access())
+    compile_kernels(load_bundle(directory.resolve_bundle(site)), site.policy)
+    compile_network_kernels()
+
+
+def raise_descriptor_limit() -> None:
+    """Allow more subscribers than the usual soft limit of 1,024 descriptors."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def _check_pole_ports(context: NodeContext, configuration: Configuration) -> None:
+    for sector in configuration.site.sectors:
+        if any(replica.node == context.node.id for replica in sector.replicas):
+            port = context.node.get_pole_port(sector.id)
+            bind_socket(context.listen_host, port, socket.SOCK_DGRAM).close()

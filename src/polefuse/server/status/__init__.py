@@ -1,0 +1,1 @@
+"""Collection of a node's status from its processes."""

@@ -1,0 +1,178 @@
+"""Assembly of a node's status from the reports of its processes."""
+
+import asyncio
+import contextlib
+import os
+import resource
+import shutil
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Final
+
+import msgspec
+from msgspec.structs import replace
+
+from polefuse import __version__
+from polefuse.config.site import Node
+from polefuse.node_api.status import (
+    CredentialStatus,
+    DiskUsage,
+    HostedSectorStatus,
+    NodeStatus,
+    ProcessUsage,
+    WorkerStatus,
+)
+from polefuse.server.disk.data_directory import DataDirectory
+from polefuse.server.status.board import StatusBoard
+from polefuse.storage.file_system import compute_headroom_bytes
+
+_MAXRSS_UNIT_BYTES: Final = 1024
+_REVISION_POLL_INTERVAL_S: Final = 0.5
+
+
+class WorkerReport(msgspec.Struct, frozen=True):
+    """What a worker publishes about itself."""
+
+    site_revision: int
+    access_revision: int
+    configuration_checksum: str
+    credentials: CredentialStatus
+    worker: WorkerStatus
+    sectors: list[HostedSectorStatus]
+    time_s: float = msgspec.field(default_factory=time.monotonic)
+
+
+class _ReportTime(msgspec.Struct):
+    time_s: float
+
+
+class _SupervisorReport(msgspec.Struct, frozen=True):
+    usage: ProcessUsage
+    worker_restart_count: int
+    disk: DiskUsage
+
+
+_decode_worker_report = msgspec.msgpack.Decoder(WorkerReport).decode
+_decode_report_time = msgspec.msgpack.Decoder(_ReportTime).decode
+_decode_supervisor_report = msgspec.msgpack.Decoder(_SupervisorReport).decode
+
+
+def measure_usage() -> ProcessUsage:
+    """Return the resource use of this process, with the CPU time of its exited children."""
+    own = resource.getrusage(resource.RUSAGE_SELF)
+    children = resource.getrusage(resource.RUSAGE_CHILDREN)
+    cpu_seconds = own.ru_utime + own.ru_stime + children.ru_utime + children.ru_stime
+    return ProcessUsage(cpu_seconds, own.ru_maxrss * _MAXRSS_UNIT_BYTES)
+
+
+def _mark_unresponsive(report: WorkerReport) -> WorkerReport:
+    problems = (f"worker {report.worker.index} does not respond",)
+    worker = replace(report.worker, is_ready=False, problems=problems)
+    return replace(report, worker=worker, sectors=[])
+
+
+class StatusExchange:
+    """One slot per worker of node, and a last one for the supervisor, which creates it."""
+
+    def __init__(self, node: Node, model_hash: str, data_directory: Path) -> None:
+        self._data_directory = data_directory
+        self._stored_histories = DataDirectory(data_directory).read_stored_histories()
+        self._disk = DiskUsage(0, 0)
+        self._node = node
+        self._model_hash = model_hash
+        self._start_s = time.monotonic()
+        self._board = StatusBoard(node.workers + 1)
+        # By worker, an eventfd(2) that is readable while a new report is requested.
+        self.request_descriptors = [os.eventfd(0) for _ in range(node.workers)]
+        self._worker_restart_count = 0
+        self._silent_checks: dict[int, tuple[bytes, int]] = {}
+        self.publish_supervisor_usage()
+        # Gives the workers a complete report to fall back on while the supervisor writes.
+        self._board.read_slot(node.workers)
+
+    def publish_supervisor_usage(self) -> None:
+        """Update the supervisor's report."""
+        with contextlib.suppress(OSError):
+            total, _, free = shutil.disk_usage(self._data_directory)
+            self._disk = DiskUsage(total, max(0, free - compute_headroom_bytes(total)))
+        report = _SupervisorReport(measure_usage(), self._worker_restart_count, self._disk)
+        self._board.write_slot(self._node.workers, msgspec.msgpack.encode(report))
+
+    def record_worker_exit(self, index: int) -> None:
+        """Withdraw the report of a worker that has exited. Called by the supervisor."""
+        self._worker_restart_count += 1
+        self._silent_checks.pop(index, None)
+        self._board.write_slot(index, b"")
+        self.publish_supervisor_usage()
+
+    def count_silent_checks(self, index: int) -> int:
+        """Return how many consecutive calls have found the same report of worker index."""
+        payload = self._board.read_slot(index)
+        previous_payload, count = self._silent_checks.get(index, (None, 0))
+        self._silent_checks[index] = payload, count + 1 if payload == previous_payload else 0
+        return self._silent_checks[index][1]
+
+    async def follow_stored_histories(self, get_site_revision: Callable[[], int]) -> None:
+        """Reread the stored histories when the site revision or the set of directories changes."""
+        directory, previous_state = DataDirectory(self._data_directory), None
+        while True:
+            with contextlib.suppress(OSError):
+                state = get_site_revision(), await asyncio.to_thread(directory.list_sector_paths)
+                if state != previous_state:
+                    self._stored_histories = await asyncio.to_thread(
+                        directory.read_stored_histories
+                    )
+                    previous_state = state
+            await asyncio.sleep(_REVISION_POLL_INTERVAL_S)
+
+    def publish_report(self, report: WorkerReport) -> None:
+        """Update the calling worker's report."""
+        self._board.write_slot(report.worker.index, msgspec.msgpack.encode(report))
+
+    def request_reports(self, start_s: float, stop_s: float) -> bool:
+        """Ask to renew each report of a monotonic time in [start_s, stop_s); False without one."""
+        payloads = map(self._board.read_slot, range(self._node.workers))
+        descriptors = [
+            descriptor
+            for descriptor, payload in zip(self.request_descriptors, payloads, strict=True)
+            if payload and start_s <= _decode_report_time(payload).time_s < stop_s
+        ]
+        for descriptor in descriptors:
+            os.eventfd_write(descriptor, 1)
+        return bool(descriptors)
+
+    def read_node_status(self, oldest_s: float) -> NodeStatus:
+        """Combine the latest reports. The calling worker must have published one.
+
+        A worker whose report predates the monotonic time oldest_s counts as hung.
+        """
+        payloads = filter(None, map(self._board.read_slot, range(self._node.workers)))
+        reports = [
+            report if report.time_s >= oldest_s else _mark_unresponsive(report)
+            for report in map(_decode_worker_report, payloads)
+        ]
+        supervisor = _decode_supervisor_report(self._board.read_slot(self._node.workers))
+        workers = [report.worker for report in reports]
+        usages = [supervisor.usage, *(worker.usage for worker in workers)]
+        oldest = min(reports, key=lambda report: report.site_revision + report.access_revision)
+        return NodeStatus(
+            node=self._node.id,
+            name=self._node.name,
+            is_ready=sum(worker.is_ready for worker in workers) == self._node.workers,
+            site_revision=oldest.site_revision,
+            access_revision=oldest.access_revision,
+            configuration_checksum=oldest.configuration_checksum,
+            version=__version__,
+            credentials=oldest.credentials,
+            disk=supervisor.disk,
+            model_hash=self._model_hash,
+            uptime_seconds=time.monotonic() - self._start_s,
+            cpu_seconds=sum(usage.cpu_seconds for usage in usages),
+            peak_memory_bytes=sum(usage.peak_memory_bytes for usage in usages),
+            worker_restart_count=supervisor.worker_restart_count
+            + sum(worker.replica_failure_count for worker in workers),
+            workers=workers,
+            sectors=sorted((item for r in reports for item in r.sectors), key=lambda item: item.id),
+            stored_histories=self._stored_histories,
+        )

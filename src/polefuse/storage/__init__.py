@@ -1,0 +1,1 @@
+"""A replica's files: the vote log, the history segments and the requests that access them."""

@@ -1,0 +1,27 @@
+"""Shared helpers for the tests of surveys beside pedestrians."""
+
+import math
+
+from tests.support.fusion import detection_site
+from tests.support.fusion.shared_road_users import StreetSite
+
+
+def create_misplaced_site(monkeypatch, seed, users, is_visible, survey_errors):
+    """survey_errors has each pole's surveyed minus true pose, as shift_m and turn_deg."""
+    place_sensor = detection_site._place_sensor
+
+    def misplace_sensor(random, case, index):
+        sensor, (shift_m, turn_deg) = place_sensor(random, case, index), survey_errors[index]
+        return sensor._replace(
+            position_m=sensor.position_m + shift_m,
+            heading_rad=sensor.heading_rad + math.radians(turn_deg),
+        )
+
+    def is_detected(pole, index, time_s):
+        return time_s >= 0.05 and is_visible(pole, index)
+
+    monkeypatch.setattr(detection_site, "_place_sensor", misplace_sensor)
+    site = StreetSite(seed, users, is_detected, (0,) * len(survey_errors))
+    for pole, (shift_m, turn_deg) in enumerate(survey_errors):
+        site.move_pole(pole, -shift_m, -turn_deg)
+    return site

@@ -1,0 +1,3 @@
+"""Shared helpers for the tests of centres."""
+
+LEGACY_HEADER_BYTES = 18

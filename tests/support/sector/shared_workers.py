@@ -1,0 +1,153 @@
+"""Several sectors on three workers whose CPU time is limited, in virtual time."""
+
+from collections import Counter, deque
+from random import Random
+
+from polefuse.config.site import Replica
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.replication.load.worker_load import WorkerLoad
+from polefuse.results.packing import unpack_outcome
+from polefuse.sector.replica import SectorReplica
+from polefuse.simulation.pole_addresses import unpack_downlink
+from tests.support.sector_cluster import START_NS, Cluster
+
+# The proportions of a 2-core server's profile, for sectors of eight poles. A frame costs about
+# 30 ms on its three replicas, of which an abstain saves about half.
+COSTS_MS = {
+    "input": 0.3,
+    "sent_message": 0.4,
+    "storage_request": 0.5,
+    "decision": 2.5,
+    "received_datagram": 0.9,
+    "sent_datagram": 0.5,
+    "fusion": 6.0,
+}
+TICK_NS = MILLISECOND_NS
+# Phase in ms and members in priority order.
+PLACEMENTS = [
+    (0, (0, 1, 2)),
+    (20, (1, 2, 0)),
+    (40, (2, 0, 1)),
+    (60, (0, 2, 1)),
+    (80, (1, 0, 2)),
+    (0, (2, 1, 0)),
+]
+
+
+class QueuedCluster(Cluster):
+    """A sector whose inputs wait until a Worker executes them."""
+
+    def __init__(self, queues, loads, phase_ms, members):
+        self._queues, self._loads = queues, loads
+        super().__init__(phase_ms=phase_ms, replicas=tuple(Replica(node, 0) for node in members))
+        random = Random(phase_ms + members[0])
+        self.filter_uplink = lambda _: random.randrange(20 * MILLISECOND_NS, 70 * MILLISECOND_NS)
+
+    def start_replica(self, node, bundle=None):
+        self.worker_loads = self._loads
+        super().start_replica(node, bundle)
+
+    def deliver_uplink(self, node, datagram, address):
+        super().deliver_uplink(node, datagram, address)
+        self._queues[node].append(lambda: (COSTS_MS["received_datagram"], None))
+
+    def execute_input(self, replica, method, *arguments):
+        """Return the input's cost in ms, and a function that applies its effects."""
+        counters = replica._counters
+        granted_bytes = counters.granted_bytes
+        method(replica, self.read_clocks(), *arguments)
+        effects, datagrams = replica.take_effects(), unpack_downlink(replica.take_datagrams())
+        counts = {
+            "input": 1,
+            "sent_message": len(effects.messages),
+            "storage_request": len(effects.storage_requests),
+            "decision": len(effects.decisions),
+            "sent_datagram": len(datagrams),
+            "fusion": counters.granted_bytes > granted_bytes,
+        }
+        cost_ms = sum(COSTS_MS[name] * count for name, count in counts.items())
+        return cost_ms, lambda: self._apply_effects(replica, effects, datagrams)
+
+    def _drive_replica(self, replica, method, *arguments):
+        queue = self._queues[replica.identity.node]
+        queue.append(lambda: self.execute_input(replica, method, *arguments))
+
+
+class Worker:
+    """Like a server's event loop, alternates between all queued inputs and the oldest timer."""
+
+    def __init__(self, node, queue, clusters):
+        self.node, self.cost_factor = node, 0.1
+        self._queue, self._clusters = queue, clusters
+        self._busy_until_ns = self._start_ns = self._polled_count = 0
+        self._apply_effects = None
+
+    def run_until(self, now_ns):
+        while self._busy_until_ns <= now_ns:
+            if self._apply_effects:
+                self._apply_effects()
+            if self._start_ns:
+                load = self._clusters[0].worker_loads[self.node]
+                load.record_work(self._start_ns - START_NS, self._busy_until_ns - START_NS)
+                self._start_ns = 0
+            cost_ms, self._apply_effects = self._execute_next_input(now_ns)
+            if not cost_ms:
+                break
+            cost_ns = round(cost_ms * self.cost_factor * MILLISECOND_NS)
+            self._start_ns = max(self._busy_until_ns, now_ns - TICK_NS)
+            self._busy_until_ns = self._start_ns + cost_ns
+
+    def _execute_next_input(self, now_ns):
+        if not self._polled_count:
+            self._polled_count = len(self._queue)
+            cluster = min(
+                self._clusters, key=lambda item: item.replicas[self.node].get_deadline_ns()
+            )
+            if START_NS + (replica := cluster.replicas[self.node]).get_deadline_ns() <= now_ns:
+                return cluster.execute_input(replica, SectorReplica.handle_timer)
+        if not self._polled_count:
+            return 0, None
+        self._polled_count -= 1
+        return self._queue.popleft()()
+
+
+class SharedWorkers:
+    """Six sectors on three nodes with one worker each."""
+
+    def __init__(self):
+        queues = [deque() for _ in range(3)]
+        loads = [WorkerLoad() for _ in queues]
+        self.clusters = [QueuedCluster(queues, loads, *placement) for placement in PLACEMENTS]
+        self.workers = [Worker(node, queue, self.clusters) for node, queue in enumerate(queues)]
+        self.run_frames(60)
+
+    def set_cost_factor(self, cost_factor):
+        for worker in self.workers:
+            worker.cost_factor = cost_factor
+
+    def kill_node(self, node):
+        self.workers = [worker for worker in self.workers if worker.node != node]
+        for cluster in self.clusters:
+            del cluster.replicas[node]
+
+    def run_frames(self, frame_count):
+        """Advance the time, and return the frames that were captured meanwhile."""
+        first_frame = self.clusters[0].frame
+        for _ in range(frame_count * FRAME_PERIOD_NS // TICK_NS):
+            for cluster in self.clusters:
+                cluster.run_until(cluster.now_ns + TICK_NS)
+            for worker in self.workers:
+                worker.run_until(self.clusters[0].now_ns)
+        return range(first_frame, first_frame + frame_count)
+
+    def compute_outcome_shares(self, frames):
+        """Return the fractions of frames that are late, an on-time abstain or a result."""
+        shares = Counter()
+        for cluster in self.clusters:
+            for frame in frames:
+                kind = "late"
+                if cluster.latencies_ns.get(frame, DEADLINE_NS + 1) <= DEADLINE_NS:
+                    is_abstain = unpack_outcome(cluster.outcomes[frame]).abstain_reasons.any()
+                    kind = "abstain" if is_abstain else "result"
+                shares[kind] += 1 / (len(frames) * len(self.clusters))
+        return shares

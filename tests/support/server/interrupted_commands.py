@@ -1,0 +1,5 @@
+"""Shared helpers for the tests of interrupted commands."""
+
+
+class Interruption(BaseException):
+    """Like KeyboardInterrupt, which would also end pytest."""

@@ -1,0 +1,50 @@
+"""Shared helpers for the tests of lost changes."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from tests.support.process_cluster import Cluster
+from tests.support.server.histories import NAMES, restart_nodes
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """The nodes keep the site files of their installation."""
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        yield cluster
+
+
+def replace_directory(cluster, name, source_name):
+    shutil.rmtree(cluster.path / name)
+    shutil.copytree(cluster.path / source_name, cluster.path / name)
+
+
+@contextlib.contextmanager
+def unmount_volumes(cluster):
+    with restart_nodes(cluster):
+        for name in NAMES:
+            (cluster.path / name).rename(cluster.path / f"{name}-volume")
+    yield
+    with restart_nodes(cluster):
+        for name in NAMES:
+            shutil.rmtree(cluster.path / name)
+            (cluster.path / f"{name}-volume").rename(cluster.path / name)
+    cluster.wait_until_ready()
+
+
+def create_copies(cluster):
+    cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    for name in NAMES:
+        options = ("--data", cluster.path / name, "--output", cluster.path / f"{name}-copy")
+        cluster.run_command("backup", *options)
+    shutil.copytree(cluster.directory.path, cluster.path / "site-copy")
+
+
+def install_copies(cluster, names):
+    with restart_nodes(cluster):
+        for name in names:
+            replace_directory(cluster, name, f"{name}-copy")
