@@ -7,6 +7,8 @@ import argparse
 import dataclasses
 from concurrent.futures import ProcessPoolExecutor
 
+import msgspec
+
 from polefuse.codec.bundle import load_bundle
 from polefuse.evaluation.report import Report, build_report
 from polefuse.fusion.parameters import FORMAT_VERSION
@@ -47,6 +49,7 @@ GROUPS = {
 COLUMNS = (
     *("Case", "Accuracy", "By seed", "mAP", "mAP at 0.5 m", "Hazard AP", "Conflict recall"),
     *("Alarm precision", "False alarms per intersection-hour", "Truth in ellipse"),
+    "Missed, false and misclassified per 100",
 )
 
 
@@ -73,6 +76,7 @@ def format_cells(report: Report, accuracies: list[float]) -> list[str]:
         *(f"{share or 0:.1%}" for share in (conflicts.recall, conflicts.alarm_precision)),
         f"{conflicts.false_alarms_per_intersection_hour:.1f}",
         f"{report.tracks.ellipse_coverage:.1%}",
+        ", ".join(f"{rate:.2f}" for rate in msgspec.structs.astuple(report.object_errors)[1:]),
     ]
 
 

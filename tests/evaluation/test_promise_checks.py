@@ -1,5 +1,6 @@
 """Each check passes on a correct run and fails on a planted fault."""
 
+import json
 import os
 import shutil
 
@@ -159,6 +160,26 @@ def test_late_result_earns_no_accuracy_even_where_p1_does_not_apply():
     report = evaluate_rows(rows)
     assert report.accuracy == pytest.approx(100 * (FRAME_COUNT - 1) / FRAME_COUNT)
     assert (report.deadline_miss_count, report.longest_gap_frames, report.violations) == (1, 1, [])
+
+
+def test_every_form_of_the_report_gives_the_errors_at_a_score_of_one_half(tmp_path):
+    rows = build_rows()
+    objects = rows["objects"]
+    objects += [item | {"id": 2, "x_m": 9.0, "score": 0.5} for item in objects[-62:]]
+    objects[:31] = [item | {"score": 0.49} for item in objects[:31]]
+    objects[31:124] = [item | {"class": "bus"} for item in objects[31:124]]
+    objects.sort(key=lambda item: item["frame"])
+    append_tables(RecordWriter(tmp_path, "all"), rows).close()
+    report = evaluate_directory(tmp_path)
+    expected = "10.00 missed, 20.00 false and 30.00 misclassified per 100 true objects"
+    assert describe_report(report)["Accuracy"]["At a score of 0.5"] == expected
+    assert expected in (tmp_path / "report.html").read_text()
+    assert json.loads((tmp_path / "report.json").read_text())["object_errors"] == {
+        "true_count": FRAME_COUNT,
+        "missed_per_100": 10,
+        "false_per_100": 20,
+        "misclassified_per_100": 30,
+    }
 
 
 def test_report_of_one_shard_gets_its_share_of_the_cpu_time():

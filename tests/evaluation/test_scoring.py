@@ -3,6 +3,7 @@ import pytest
 
 from polefuse.evaluation.alarms import measure_alarms, measure_conflicts
 from polefuse.evaluation.matching import match_predictions
+from polefuse.evaluation.object_errors import count_object_errors
 from polefuse.evaluation.scoring import score_predictions
 
 OBJECT_COLUMNS = ("class", "x_m", "score")
@@ -45,6 +46,24 @@ def score_rows(objects, truth, hazards=(), truth_hazards=()):
 )
 def test_mean_ap(objects, truth, expected):
     assert score_rows(objects, truth).mean_ap == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("objects", "truth", "expected"),
+    [
+        pytest.param([(0, 1.9, 0.5), (0, 9, 0.49)], [(0, 0)], (1, 0, 0, 0), id="correct"),
+        pytest.param([(0, 0, 0.49)], [(0, 0)], (1, 1, 0, 0), id="low score"),
+        pytest.param([(0, 2.1, 0.9)], [(0, 0)], (1, 1, 1, 0), id="misplaced"),
+        pytest.param([(0, 0, 0.9), (0, 1, 0.6)], [(0, 0)], (1, 0, 1, 0), id="duplicate"),
+        pytest.param([(1, 0, 0.9)], [(0, 0)], (1, 0, 0, 1), id="wrong class"),
+        pytest.param([(1, 0, 0.9), (0, 1, 0.6)], [(0, 0)], (1, 0, 1, 0), id="own class first"),
+        pytest.param([(1, 39.9, 0.9), (0, -41, 0.9)], [(0, 41)], (0, 0, 0, 0), id="boundary"),
+        pytest.param([], [], (0, 0, 0, 0), id="empty"),
+    ],
+)
+def test_true_missed_false_and_misclassified_counts(objects, truth, expected):
+    tables = build_table(OBJECT_COLUMNS, objects), build_table(OBJECT_COLUMNS[:2], truth)
+    assert count_object_errors(*tables) == expected
 
 
 def test_hazard_matches_in_either_order_and_needs_both_members():

@@ -12,6 +12,11 @@ from polefuse.constants import CLASS_COUNT, DEADLINE_NS, FRAMES_PER_SECOND, MILL
 from polefuse.evaluation.alarms import AlarmStatistics
 from polefuse.evaluation.baselines import BASELINE_NAMES
 from polefuse.evaluation.incidents import Incident
+from polefuse.evaluation.object_errors import (
+    ObjectErrors,
+    compute_object_errors,
+    sum_object_errors,
+)
 from polefuse.evaluation.scoring import Accuracy, ScoreCounts, compute_accuracy, sum_counts
 from polefuse.evaluation.summary import (
     HISTOGRAM_STEP_NS,
@@ -65,6 +70,7 @@ class Tracks(msgspec.Struct):
 class Report(Accuracy):
     """The content of report.json."""
 
+    object_errors: ObjectErrors
     worst_tenth_accuracy: float | None
     busiest_tenth_accuracy: float | None
     baselines: dict[str, Accuracy]  # on objects only; empty unless a recording was replayed
@@ -227,6 +233,9 @@ def build_report(summaries: Sequence[SectorSummary], servers: Sequence[ServerUsa
     )
     return Report(
         **msgspec.structs.asdict(compute_accuracy(pooled)),
+        object_errors=compute_object_errors(
+            sum_object_errors([sector.object_errors for sector in sectors])
+        ),
         worst_tenth_accuracy=worst_tenth_accuracy,
         busiest_tenth_accuracy=busiest_tenth_accuracy,
         baselines=_score_baselines(summaries),

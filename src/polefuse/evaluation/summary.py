@@ -22,6 +22,11 @@ from polefuse.evaluation.delivery_checks import (
     collect_outcomes,
 )
 from polefuse.evaluation.incidents import Incident, find_incidents
+from polefuse.evaluation.object_errors import (
+    ObjectErrorCounts,
+    count_object_errors,
+    sum_object_errors,
+)
 from polefuse.evaluation.reading import Datasets, SectorRecords
 from polefuse.evaluation.scoring import ScoreCounts, allocate_counts, count_matches
 from polefuse.evaluation.tracks import TrackMeter, TrackStatistics
@@ -45,7 +50,7 @@ _FORMAT_ERRORS: Final = (
 class SectorStatistics(msgspec.Struct):
     """Everything in a sector's summary except the score histograms."""
 
-    version: Literal[2]
+    version: Literal[3]
     sector: int
     first_frame: int
     intersection_ids: list[int]
@@ -56,6 +61,7 @@ class SectorStatistics(msgspec.Struct):
     longest_gap_frames: int
     latency: Histogram
     lag_by_component: dict[str, Histogram]
+    object_errors: ObjectErrorCounts
     alarms: AlarmStatistics
     conflicts: AlarmStatistics
     tracks: TrackStatistics
@@ -121,12 +127,13 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
     hazards = _read_scored_rows(records, outcomes, "hazards", records.frames)
     (hazard_matches,) = count_matches(score_counts, records.intersection_ids, *hazards, areas)
     byte_counts: Counter[str] = Counter()
-    track_meter = TrackMeter()
+    track_meter, object_errors = TrackMeter(), []
     for start in range(0, len(records.frames), _WINDOW_FRAMES):
         frames = records.frames[start : start + _WINDOW_FRAMES]
         objects = _read_scored_rows(records, outcomes, "objects", frames)
         matches = count_matches(score_counts, records.intersection_ids, *objects, areas)
         track_meter.add_frames(*objects, matches[0].is_truth_scored)
+        object_errors.append(count_object_errors(*objects, areas))
         window = UplinkWindow(records, frames, log)
         window.check_budget()
         window.check_grant_compliance()
@@ -138,7 +145,7 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
     is_unusable = outcomes.is_unusable.reshape(len(records.frames), -1)
     lag = records.read_columns("generator_lag")
     statistics = SectorStatistics(
-        version=2,
+        version=3,
         sector=sector,
         first_frame=records.frames.start,
         intersection_ids=records.intersection_ids.tolist(),
@@ -159,6 +166,7 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
             component: _build_histogram(lag["lag_ns"][lag["component"] == component])
             for component in sorted(set(lag["component"]))
         },
+        object_errors=sum_object_errors(object_errors),
         alarms=measure_alarms(*hazards, hazard_matches),
         conflicts=measure_conflicts(*hazards, hazard_matches),
         tracks=track_meter.get_statistics(),
@@ -189,5 +197,5 @@ def load_summary(path: Path) -> SectorSummary:
                 for prefix in ("", "baseline_")
             ]
     except _FORMAT_ERRORS as error:
-        raise InputError(f"{path} is truncated, or is not a summary of version 2") from error
+        raise InputError(f"{path} is truncated, or is not a summary of version 3") from error
     return SectorSummary(statistics, *counts)

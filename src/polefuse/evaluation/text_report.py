@@ -9,6 +9,7 @@ from rich.table import Table
 from rich.text import Text
 
 from polefuse.evaluation.incidents import Incident, merge_concurrent_incidents
+from polefuse.evaluation.object_errors import MIN_ACTING_SCORE, ObjectErrors
 from polefuse.evaluation.report import (
     EXIT_INVALID_RUN,
     EXIT_PASSED,
@@ -48,11 +49,21 @@ def _describe_events(events: HazardEvents) -> str:
     )
 
 
+def _describe_object_errors(errors: ObjectErrors) -> str:
+    if not errors.true_count:
+        return "n/a"
+    return (
+        f"{errors.missed_per_100:.2f} missed, {errors.false_per_100:.2f} false and "
+        f"{errors.misclassified_per_100:.2f} misclassified per 100 true objects"
+    )
+
+
 def _describe_accuracy(report: Report) -> dict[str, str]:
     tracks = report.tracks
     switch_rate = _format_number(tracks.identity_switches_per_track, "{:.3f}")
     return {
         "On-time accuracy": _format_number(report.accuracy, "{:.2f}"),
+        f"At a score of {MIN_ACTING_SCORE}": _describe_object_errors(report.object_errors),
         "mAP at 1 and 2 m": _format_number(report.mean_ap),
         "mAP at 0.5 m": _format_number(report.mean_ap_at_half_metre),
         "AP by class": ", ".join(

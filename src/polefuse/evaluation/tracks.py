@@ -9,9 +9,8 @@ from numpy.typing import NDArray
 from scipy.optimize import linear_sum_assignment
 
 from polefuse.evaluation.columns import Columns, Mask, select_rows
+from polefuse.evaluation.object_errors import MATCH_DISTANCE_M, MIN_ACTING_SCORE
 
-MATCH_DISTANCE_M: Final = 2.0
-MIN_TRACK_SCORE: Final = 0.5
 VELOCITY_STEP_M_S: Final = 0.01
 # The 95% quantile of the chi-squared distribution with two degrees of freedom.
 ELLIPSE_LIMIT: Final = -2 * math.log(0.05)
@@ -53,7 +52,7 @@ class TrackMeter:
 
     def add_frames(self, objects: Columns, truth: Columns, is_truth_scored: Mask) -> None:
         """Add rows of the records' tables, whose frames follow those of the previous call."""
-        objects = _sort_by_result(objects, objects["score"] >= MIN_TRACK_SCORE)
+        objects = _sort_by_result(objects, objects["score"] >= MIN_ACTING_SCORE)
         truth = _sort_by_result(
             {**truth, "is_scored": is_truth_scored}, np.ones_like(is_truth_scored)
         )

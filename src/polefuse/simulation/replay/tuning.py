@@ -17,6 +17,7 @@ from polefuse.constants import FRAME_PERIOD_NS, FRAME_PERIOD_S, SECOND_NS, TOKEN
 from polefuse.evaluation.baselines import BASELINE_NAMES, compute_object_score, count_objects
 from polefuse.evaluation.columns import Columns, concatenate_columns, select_rows
 from polefuse.evaluation.matching import UNMATCHED, Matches
+from polefuse.evaluation.object_errors import MIN_ACTING_SCORE
 from polefuse.evaluation.plain_tracker import TRACKER_CHOICES, TrackerParameters, search_parameters
 from polefuse.evaluation.scoring import (
     HAZARD_WEIGHT,
@@ -27,7 +28,7 @@ from polefuse.evaluation.scoring import (
     count_matches,
     sum_counts,
 )
-from polefuse.evaluation.tracks import ELLIPSE_LIMIT, MIN_TRACK_SCORE, compute_squared_distances
+from polefuse.evaluation.tracks import ELLIPSE_LIMIT, compute_squared_distances
 from polefuse.fusion.interface import Coverage, FusedFrame
 from polefuse.fusion.parameters import FORMAT_VERSION, FilterParameters, select_fusion_parameters
 from polefuse.fusion.sector_fusion import SectorFusion
@@ -154,7 +155,7 @@ class Excerpt:
         counts = allocate_counts(_BLOCK_COUNT)
         self._count_blocks(counts, hazards, self._true_hazards)
         _, matches, _ = self._count_blocks(counts, objects, self._true_objects)
-        is_matched = (matches.truth_rows != UNMATCHED) & (objects["score"] >= MIN_TRACK_SCORE)
+        is_matched = (matches.truth_rows != UNMATCHED) & (objects["score"] >= MIN_ACTING_SCORE)
         is_matched &= matches.is_prediction_scored
         truth = select_rows(self._true_objects, matches.truth_rows[is_matched])
         return counts, compute_squared_distances(select_rows(objects, is_matched), truth)
