@@ -143,6 +143,10 @@ class SectorCalibration:
         """Return by pole row whether it is unknown which poles of its intersection have moved."""
         return np.asarray(self._state.groups["is_ambiguous"][self._pole_index[0]], np.bool_)
 
+    def find_doubtful_poles(self) -> NDArray[np.bool_]:
+        """Return by pole row whether the pole is fused, although its objects may be misplaced."""
+        return self.find_ambiguous_poles() & (self._poles["weight"] > 0)
+
     def pack_snapshot(self) -> bytes:
         """Return what a standby, or the fusion of a changed layout, needs to continue."""
         return self._codec.pack_state()
