@@ -3,21 +3,22 @@
 import contextlib
 import json
 import subprocess
-import sys
 import time
 
 import psutil
 
-COMMAND = [sys.executable, "-m", "polefuse"]
+from tests.support.fork_server import COMMAND, run_process
+
 SMALL_SITE = ["--set=site.intersections=2", "--set=site.intersections_per_sector=1"]
 
 
 def run_command(*arguments):
-    return subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True)
+    return run_process([*COMMAND, *arguments])
 
 
 @contextlib.contextmanager
 def start_command(*arguments):
+    """Start a new interpreter, unlike run_command, which forks a preloaded one."""
     with subprocess.Popen([*COMMAND, *map(str, arguments)], stdout=subprocess.PIPE) as process:
         try:
             yield process

@@ -5,8 +5,6 @@ import http.client
 import json
 import os
 import signal
-import subprocess
-import sys
 import time
 
 from polefuse.admin.histories import bootstrap_site
@@ -15,6 +13,7 @@ from polefuse.config.site_directory import SiteDirectory, write_site_directory
 from polefuse.server.network.credentials import InstalledCredentials
 from polefuse.server.network.tls import TlsContexts
 from polefuse.simulation.real.ports import reserve_ports
+from tests.support.fork_server import COMMAND, run_process, start_process
 from tests.support.sites import build_test_site
 
 PORTS_PER_NODE = 8
@@ -63,7 +62,7 @@ def read_events(response):
 class Cluster:
     """A site in path/site, whose nodes run as `polefuse serve`."""
 
-    node_command = (sys.executable, "-m", "polefuse", "serve")
+    node_command = (*COMMAND, "serve")
 
     def __init__(self, path, sector_count, workers, **settings):
         nodes = [
@@ -83,10 +82,7 @@ class Cluster:
     def __enter__(self):
         with contextlib.ExitStack() as stack:
             stack.push(self)
-            # With an empty kernel cache, only the first node compiles.
-            self.start_node(self.site.nodes[0].name)
-            self.wait_until_ready("/healthz")
-            for node in self.site.nodes[1:]:
+            for node in self.site.nodes:
                 self.start_node(node.name)
             if self.directory.get_bootstrap_path(0).exists():
                 self.wait_until_ready("/healthz")
@@ -103,7 +99,7 @@ class Cluster:
         options = ["--site", site_path or self.installed_path, "--data", self.path / name]
         options += extra_options
         with (self.path / f"{name}.log").open("ab") as log:
-            self.processes[name] = subprocess.Popen(
+            self.processes[name] = start_process(
                 [*self.node_command, "--node", name, *options], stderr=log
             )
 
@@ -125,13 +121,8 @@ class Cluster:
 
     def run_command(self, *arguments, expected_status=0):
         """Run a polefuse command on this site, and reload the site file."""
-        completed = subprocess.run(
-            [sys.executable, "-m", "polefuse", *map(str, arguments)],
-            env=os.environ | {"POLEFUSE_SITE": str(self.directory.path)},
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            text=True,
-        )
+        environment = os.environ | {"POLEFUSE_SITE": str(self.directory.path)}
+        completed = run_process([*COMMAND, *arguments], environment)
         assert completed.returncode == expected_status, completed.stderr
         self.site = self.directory.load_site()
         return completed

@@ -194,16 +194,16 @@ class Cluster:
         statuses = [self.get_status(node) for node in self.replicas]
         return sum(status.counters.drop_counts[key] for status in statuses for key in reasons)
 
-    def _capture_frame(self):
+    def _capture_views(self):
+        """Return the world's next view for each running pole."""
         view = self.world.advance_frame()
-        for pole, agent in self.agents.items():
-            arrays = (view.tokens, view.salience, view.location_xy_m)
-            encoded, now = (
-                EncodedFrame(*(item[pole].copy() for item in arrays)),
-                self.read_clocks(pole),
-            )
+        arrays = (view.tokens, view.salience, view.location_xy_m)
+        return {pole: EncodedFrame(*(item[pole].copy() for item in arrays)) for pole in self.agents}
+
+    def _capture_frame(self):
+        for pole, encoded in self._capture_views().items():
             if (output := self.filter_view(pole, encoded)) is not None:
-                frame = agent.get_nearest_frame(now)
+                frame = self.agents[pole].get_nearest_frame(self.read_clocks(pole))
                 self.call_later(self.encoder_delay_ns, self._submit_frame, pole, frame, output)
         self.call_later(FRAME_PERIOD_NS, self._capture_frame)
 

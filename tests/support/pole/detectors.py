@@ -96,6 +96,10 @@ class DetectorCluster(Cluster):
             counts["false"] += int(is_false.sum())
         return counts
 
+    def _capture_views(self):
+        """The detectors replace the world's sensors, so only its layout is used."""
+        return dict.fromkeys(self.agents)
+
     def _encode_images(self, pole, _):
         time_s = (self.now_ns - START_NS) / SECOND_NS
         for item in self.detectors[pole]:
