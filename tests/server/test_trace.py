@@ -1,12 +1,15 @@
+import os
+
 import pytest
 
 from polefuse.admin.frame_traces import explain_frame
-from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.replication.interface import Decision
 from polefuse.results.tables import AbstainReason
 from polefuse.sector.collection import FrameCollection
 from polefuse.sector.frame_plan import FramePlan
 from polefuse.sector.trace import TRACED_FRAME_COUNT, FrameTrace, TraceRing
+from polefuse.server.runtime.core_wait import CoreWaitMeter
 from polefuse.storage.values import Owner
 
 
@@ -27,7 +30,7 @@ def test_ring_returns_each_stage_of_a_frame():
     ring.record_vote_write(2 * MILLISECOND_NS)
     record_frame(ring, 50)
     ring.record_abstains(50, [0, AbstainReason.OVERLOAD, AbstainReason.OVERLOAD])
-    expected = FrameTrace(50, 0, 0, 1, 0, 32, 33, 37, 40, 41, 2, 0, {"overload": 2})
+    expected = FrameTrace(50, 0, 0, 1, 0, 32, 33, 37, 40, 41, 2, 0, None, {"overload": 2})
     assert ring.list_traces([49, 50, 51]) == [expected]
 
 
@@ -40,6 +43,24 @@ def test_ring_lists_slow_skipped_taken_over_and_newly_abstaining_frames():
     assert ring.find_notable_frames(150, 9) == [12, 14, 16, 20]
     assert ring.find_notable_frames(150, 2) == [16, 20]
     assert ring.list_traces([14]) == [FrameTrace(14)]
+
+
+def test_ring_counts_the_core_wait_since_the_capture_of_a_late_frame():
+    ring = TraceRing(node=0, phase_ns=0)
+    for frame, published_ms, total_ms in ((10, 41, 500), (11, 180, 600), (12, 120, 630)):
+        time_ns = frame * FRAME_PERIOD_NS + published_ms * MILLISECOND_NS
+        ring.record_core_wait(time_ns, total_ms * MILLISECOND_NS)
+        record_frame(ring, frame, published_ms)
+    assert [trace.core_wait_ms for trace in ring.list_traces([10, 11, 12])] == [None, 100, 130]
+
+
+def test_meter_adds_the_run_queue_time_to_the_steal_time_of_its_own_core(tmp_path):
+    (tmp_path / "self").mkdir()
+    (tmp_path / "self/schedstat").write_text("900 700 3\n")
+    tick_counts = {"cpu ": 9000, "cpu1": 2 * os.sysconf("SC_CLK_TCK"), "cpu10": 4000}
+    lines = [f"{name} 1 2 3 4 5 6 7 {count} 0 0\n" for name, count in tick_counts.items()]
+    (tmp_path / "stat").write_text("".join(lines))
+    assert CoreWaitMeter(tmp_path, [1]).read_total_ns(0) == 2 * SECOND_NS + 700
 
 
 def test_ring_forgets_a_frame_after_an_hour():
@@ -61,6 +82,19 @@ def test_ring_forgets_a_frame_after_an_hour():
         ({"closed_ms": 33, "proposed_ms": 195}, {}, "fusion on node 0 took 162 ms"),
         ({"closed_ms": 33, "proposed_ms": 37}, {"vote_write_ms": 160}, "disk of node 1"),
         ({"closed_ms": 33, "proposed_ms": 37}, {"vote_write_ms": 1}, "the network"),
+        ({"closed_ms": 190, "proposed_ms": 195}, {"core_wait_ms": 110}, "node 1 waited 110 ms"),
+        ({"closed_ms": 33, "proposed_ms": 195, "core_wait_ms": 150}, {}, "node 0 waited 150 ms"),
+        ({"closed_ms": 33, "proposed_ms": 37}, {"core_wait_ms": 120}, "node 1 waited 120 ms"),
+        (
+            {"closed_ms": 33, "proposed_ms": 37},
+            {"vote_write_ms": 100, "core_wait_ms": 70},
+            "node 1 waited 70 ms",
+        ),
+        (
+            {"closed_ms": 33, "proposed_ms": 37},
+            {"vote_write_ms": 160, "core_wait_ms": 20},
+            "disk of node 1",
+        ),
     ],
 )
 def test_explanation_names_the_slow_stage(author_fields, voter_fields, expected):

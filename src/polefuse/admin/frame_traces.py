@@ -73,43 +73,77 @@ def _compute_stages_ms(author: FrameTrace, first: FrameTrace) -> dict[str, float
     return stages_ms
 
 
+def _describe_core_wait(delay_ms: float, traces: Mapping[int, FrameTrace]) -> str | None:
+    """Name the node of traces that waited longest for a core, if that explains half of delay_ms.
+
+    Every other duration in a trace is elapsed time, which includes this wait.
+    """
+    wait_ms, node = max((trace.core_wait_ms or 0, node) for node, trace in traces.items())
+    if wait_ms <= max(delay_ms, _SLOW_STAGE_MS) / 2:
+        return None
+    return f"the worker on node {node} waited {wait_ms:.0f} ms for a CPU core"
+
+
 def _describe_owner(node: int, trace: FrameTrace | None) -> str:
     if trace is None or trace.published_ms is None:
         return f"node {node} has no record of the frame, so it was down, paused or cut off"
-    if (lag_ms := trace.timer_lag_ms or 0) > _SLOW_STAGE_MS:
+    lag_ms, write_ms = trace.timer_lag_ms or 0, trace.vote_write_ms or 0
+    if cause := _describe_core_wait(max(lag_ms, write_ms), {node: trace}):
+        return cause
+    if lag_ms > _SLOW_STAGE_MS:
         return f"the worker on node {node} ran {lag_ms:.0f} ms behind its timers"
     if trace.proposed_ms is None:
         return f"node {node} had not closed the frame"
-    if (write_ms := trace.vote_write_ms or 0) > _SLOW_STAGE_MS:
+    if write_ms > _SLOW_STAGE_MS:
         return f"the disk of node {node} took {write_ms:.0f} ms for a vote"
     return f"node {node} proposed at {trace.proposed_ms:.0f} ms and got no quorum in time"
+
+
+def _describe_late_close(author: int, wait_ms: float, traces: Mapping[int, FrameTrace]) -> str:
+    trace = traces[author]
+    # The other replicas relay uploads to the author.
+    if cause := _describe_core_wait(wait_ms, traces):
+        return cause
+    if (trace.timer_lag_ms or 0) > wait_ms / 2:
+        return f"the worker on node {author} ran behind its timers"
+    if trace.missing_receiver_node is not None:
+        return f"no upload came through node {trace.missing_receiver_node}"
+    return "uploads were slow or lost"
+
+
+def _describe_slow_votes(commit_ms: float, traces: Mapping[int, FrameTrace]) -> str:
+    if cause := _describe_core_wait(commit_ms, traces):
+        return cause
+    delays = [(commit_ms / 2, "the network between the replicas was slow, or a voter failed")]
+    for node, trace in traces.items():
+        wait = _describe_core_wait(trace.vote_write_ms or 0, {node: trace})
+        delays.append((trace.vote_write_ms or 0, wait or f"the disk of node {node} was slow"))
+        delays.append((trace.timer_lag_ms or 0, f"the worker on node {node} was busy"))
+    return max(delays)[1]
 
 
 def _describe_slow_stages(
     author: int, stages_ms: Mapping[str, float], traces: Mapping[int, FrameTrace]
 ) -> list[str]:
-    trace, causes = traces[author], []
+    trace = traces[author]
+    stages: list[tuple[str, str | None]] = []  # descriptions and causes
     if (planned_ms := trace.planned_close_ms or 0) > _SLOW_PLANNED_CLOSE_MS:
-        causes.append(f"the plan expected uploads until {planned_ms:.0f} ms")
+        cause = _describe_core_wait(planned_ms - _SLOW_PLANNED_CLOSE_MS, traces)
+        stages.append((f"the plan expected uploads until {planned_ms:.0f} ms", cause))
     wait_ms = stages_ms["collect"] - planned_ms
     if trace.owner_node == author and wait_ms > _SLOW_STAGE_MS:
-        cause = "uploads were slow or lost"
-        if (trace.timer_lag_ms or 0) > wait_ms / 2:
-            cause = f"the worker on node {author} ran behind its timers"
-        elif trace.missing_receiver_node is not None:
-            cause = f"no upload came through node {trace.missing_receiver_node}"
-        causes.append(f"closed {wait_ms:.0f} ms after the plan: {cause}")
-    if stages_ms["fuse"] > _SLOW_STAGE_MS:
-        causes.append(f"fusion on node {author} took {stages_ms['fuse']:.0f} ms")
+        cause = _describe_late_close(author, wait_ms, traces)
+        stages.append((f"closed {wait_ms:.0f} ms after the plan", cause))
+    if (fuse_ms := stages_ms["fuse"]) > _SLOW_STAGE_MS:
+        cause = _describe_core_wait(fuse_ms, {author: trace})
+        stages.append((f"fusion on node {author} took {fuse_ms:.0f} ms", cause))
     if (commit_ms := stages_ms["commit"]) > _SLOW_STAGE_MS:
-        delays = [(commit_ms / 2, "the network between the replicas was slow, or a voter failed")]
-        for node, item in traces.items():
-            delays.append((item.vote_write_ms or 0, f"the disk of node {node} was slow"))
-            delays.append((item.timer_lag_ms or 0, f"the worker on node {node} was busy"))
-        causes.append(f"the votes took {commit_ms:.0f} ms: {max(delays)[1]}")
-    if stages_ms["publish"] > _SLOW_STAGE_MS:
-        causes.append(f"sending to subscribers took {stages_ms['publish']:.0f} ms")
-    return causes
+        cause = _describe_slow_votes(commit_ms, traces)
+        stages.append((f"the votes took {commit_ms:.0f} ms", cause))
+    if (publish_ms := stages_ms["publish"]) > _SLOW_STAGE_MS:
+        cause = _describe_core_wait(publish_ms, traces)
+        stages.append((f"sending to subscribers took {publish_ms:.0f} ms", cause))
+    return [f"{description}: {cause}" if cause else description for description, cause in stages]
 
 
 async def _fetch_traces(

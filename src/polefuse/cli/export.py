@@ -1,11 +1,13 @@
 """polefuse export"""
 
+import asyncio
 import sys
 import tempfile
+import time
 from collections.abc import AsyncIterable, AsyncIterator
 from http import HTTPStatus
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 
@@ -19,10 +21,32 @@ from polefuse.cli.client_options import (
     resolve_intersection,
     run_with_client,
 )
-from polefuse.client import Client, Gap, RequestError
+from polefuse.client import Client, Gap, RequestError, ServiceUnavailableError
 from polefuse.client.export import WRITERS_BY_SUFFIX
 from polefuse.durability import publish_file
 from polefuse.errors import InputError
+
+# Every replica answers 503 for a frame that is captured but undecided, for at most 250 ms.
+_DECISION_TIMEOUT_S: Final = 1.0
+_RETRY_INTERVAL_S: Final = 0.1
+
+
+async def _check_frame(client: Client, intersection_id: int, frame: int) -> None:
+    """Wait for the decision of frame. Raise RequestError if it is outside the service period."""
+    deadline_s = time.monotonic() + _DECISION_TIMEOUT_S
+    while True:
+        try:
+            await client.get_result_json(intersection_id, frame)
+        except ServiceUnavailableError:
+            if time.monotonic() > deadline_s:
+                raise
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+            continue
+        except RequestError as error:
+            # The replay refuses an expired first_frame, and skips lost frames.
+            if error.http_status != HTTPStatus.GONE:
+                raise
+        return
 
 
 async def _report_gaps(events: AsyncIterable[bytes | Gap]) -> AsyncIterator[bytes]:
@@ -61,12 +85,7 @@ def run_command(
         intersection_id = await resolve_intersection(client, intersection)
         # A range that the service holds only in part is refused before any of it is read.
         for frame in (first_frame, last_frame):
-            try:
-                await client.get_result_json(intersection_id, frame)
-            except RequestError as error:
-                # The replay refuses an expired first_frame, and skips lost frames.
-                if error.http_status != HTTPStatus.GONE:
-                    raise
+            await _check_frame(client, intersection_id, frame)
         events = client.replay_json(intersection_id, first_frame, last_frame)
         return await write_file(_report_gaps(events), path)
 

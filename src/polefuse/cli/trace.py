@@ -27,7 +27,10 @@ from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.errors import InputError
 
 _STAGES = ("collect", "fuse", "commit", "publish")
-_REPLICA_COLUMNS = ("closed", "proposed", "decided", "published", "vote_write", "timer_lag")
+_REPLICA_COLUMNS = (
+    *("closed", "proposed", "decided", "published"),
+    *("vote_write", "timer_lag", "core_wait"),
+)
 
 # The TLS handshakes with all replicas of a large site would outlast the connection timeout.
 _MAX_CONCURRENT_SECTORS: Final = 32

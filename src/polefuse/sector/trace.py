@@ -1,6 +1,7 @@
 """The times at which a replica finished each stage of its recent frames."""
 
 import struct
+from collections import deque
 from collections.abc import Iterable, Sequence
 from typing import Final
 
@@ -29,9 +30,11 @@ _FIELDS: Final = {
     "published": "f",
     "vote_write": "f",
     "timer_lag": "f",
+    "core_wait": "f",
 }
 _RECORD: Final = struct.Struct("<" + "".join(_FIELDS.values()))
 _ROW: Final = np.dtype([(name, f"<{code}") for name, code in _FIELDS.items()])
+_CORE_WAIT_SAMPLE_COUNT: Final = 32
 _NO_PROPOSAL: Final = (_ABSENT, _ABSENT, np.nan, np.nan)
 
 
@@ -55,11 +58,13 @@ class FrameTrace(msgspec.Struct, frozen=True):
     # The longest ones since the previous frame was published.
     vote_write_ms: float | None = None
     timer_lag_ms: float | None = None
+    # How long the worker was runnable without a CPU core, from about capture until published_ms.
+    core_wait_ms: float | None = None
     abstain_counts: dict[str, int] = msgspec.field(default_factory=dict)  # by reason
 
 
 class TraceRing:
-    """Holds TRACED_FRAME_COUNT frames in 2.4 MB. Times are on the group clock."""
+    """Holds TRACED_FRAME_COUNT frames in 2.6 MB. Times are on the group clock."""
 
     def __init__(self, node: int, phase_ns: int) -> None:
         self._node, self._phase_ns = node, phase_ns
@@ -69,6 +74,7 @@ class TraceRing:
         self._abstain_counts = np.zeros((TRACED_FRAME_COUNT, len(_REASONS)), np.uint16)
         self._proposals: dict[int, tuple[int, int, float, float]] = {}  # by unpublished frame
         self._vote_write_ns = self._timer_lag_ns = 0
+        self._core_waits_ns: deque[tuple[int, int]] = deque(maxlen=_CORE_WAIT_SAMPLE_COUNT)
 
     def record_timer_lag(self, lag_ns: int) -> None:
         """Record how long after its deadline a timer of this replica ran."""
@@ -77,6 +83,10 @@ class TraceRing:
     def record_vote_write(self, duration_ns: int) -> None:
         """Record the time from the request of a vote until it was durable."""
         self._vote_write_ns = max(self._vote_write_ns, duration_ns)
+
+    def record_core_wait(self, time_ns: int, total_ns: int) -> None:
+        """Record the worker's total wait for a CPU core up to time_ns, before a publication."""
+        self._core_waits_ns.append((time_ns, total_ns))
 
     def record_proposal(self, collection: FrameCollection, start_ns: int, end_ns: int) -> None:
         """Record that this replica closed, fused and proposed collection between the two times."""
@@ -113,6 +123,7 @@ class TraceRing:
             end_ns - capture_ns,
             self._vote_write_ns or np.nan,
             self._timer_lag_ns,
+            self._compute_core_wait_ns(capture_ns),
         )
         self._vote_write_ns = self._timer_lag_ns = 0
 
@@ -143,6 +154,13 @@ class TraceRing:
         """Return the traces of those of frames that lie within the traced range."""
         start, stop = self._find_traced_range()
         return [self._build_trace(frame) for frame in frames if start <= frame < stop]
+
+    def _compute_core_wait_ns(self, capture_ns: int) -> float:
+        """Return the wait since the last sample before capture_ns, or NaN if there is none."""
+        for time_ns, total_ns in reversed(self._core_waits_ns):
+            if time_ns <= capture_ns:
+                return self._core_waits_ns[-1][1] - total_ns
+        return np.nan
 
     def _find_traced_range(self) -> tuple[int, int]:
         frames = self._rows["frame"]

@@ -34,6 +34,7 @@ from polefuse.server.disk.disk_queue import DiskQueue
 from polefuse.server.history.jobs import ReplicaFiles
 from polefuse.server.network.peer_links import PeerLinks
 from polefuse.server.network.pole_socket import PoleSocket
+from polefuse.server.runtime.core_wait import get_core_wait_meter
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.rate_meter import RateMeter
 from polefuse.server.runtime.scheduler import Scheduler
@@ -350,6 +351,8 @@ class SectorDriver:
             self._replica.get_collection(decision.frame),
         )
         self._trace.record_vote_write(self._disk.take_vote_write_ns(end_ns - offset_ns))
+        if meter := get_core_wait_meter():
+            self._trace.record_core_wait(end_ns, meter.read_total_ns(end_ns - offset_ns))
         self._trace.record_publication(decision, collection, self._step_ns + offset_ns, end_ns)
         latency_s = (end_ns - decision.frame * FRAME_PERIOD_NS - self._sector.phase_ns) / SECOND_NS
         self._latency_counts[bisect.bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1

@@ -1,0 +1,49 @@
+"""Measures how long a worker was runnable without running, which elapsed times include."""
+
+import functools
+import os
+from collections.abc import Collection
+from pathlib import Path
+from typing import Final
+
+from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
+
+# In a line "cpuN user nice system idle iowait irq softirq steal ..." of /proc/stat.
+_STEAL_COLUMN: Final = 8
+_MAX_STAT_BYTES: Final = 64 << 10  # The lines of the cores come first.
+
+
+class CoreWaitMeter:
+    """Adds this process's time in the run queue to the mean steal time of cores.
+
+    The former is caused by other programs and by CPU quotas, the latter by a hypervisor.
+    """
+
+    def __init__(self, proc_directory: Path, cores: Collection[int]) -> None:
+        # The descriptors stay open until the worker exits.
+        self._schedstat_descriptor = os.open(proc_directory / "self/schedstat", os.O_RDONLY)
+        self._stat_descriptor = os.open(proc_directory / "stat", os.O_RDONLY)
+        self._prefixes = tuple(b"cpu%d " % core for core in cores)
+        self._steal_ns = self._steal_deadline_ns = 0
+
+    def read_total_ns(self, now_ns: int) -> int:
+        """Return the total wait so far. Its steal time is at most half a frame period old."""
+        if now_ns >= self._steal_deadline_ns:
+            self._steal_ns = self._read_steal_ns()
+            self._steal_deadline_ns = now_ns + FRAME_PERIOD_NS // 2
+        return self._steal_ns + int(os.pread(self._schedstat_descriptor, 128, 0).split()[1])
+
+    def _read_steal_ns(self) -> int:
+        lines = os.pread(self._stat_descriptor, _MAX_STAT_BYTES, 0).splitlines()
+        rows = [line.split() for line in lines if line.startswith(self._prefixes)]
+        tick_count = sum(int(row[_STEAL_COLUMN]) for row in rows)
+        return tick_count * SECOND_NS // (os.sysconf("SC_CLK_TCK") * len(self._prefixes))
+
+
+@functools.cache
+def get_core_wait_meter() -> CoreWaitMeter | None:
+    """Return the meter of this worker, or None if the operating system has no such counters."""
+    try:
+        return CoreWaitMeter(Path("/proc"), os.sched_getaffinity(0))
+    except (OSError, AttributeError):  # Only Linux has sched_getaffinity.
+        return None
