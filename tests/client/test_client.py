@@ -158,7 +158,11 @@ def test_export_formats_hold_the_same_results_and_a_failure_leaves_no_file(tmp_p
     assert [export_file(*export) for export in exports] == [0, 0, 2, 1]
     lines = (tmp_path / "a.jsonl").read_bytes().splitlines()
     assert lines == [render_line(frame) for frame in (1, 2, 3)]
-    assert pq.read_table(tmp_path / "a.parquet").to_pylist() == [json.loads(line) for line in lines]
+    expected = [json.loads(line) for line in lines]
+    absent_fields = {"duplicate_of": None, "alternative_class": None}
+    for result in expected:
+        result["objects"] = [absent_fields | item for item in result["objects"]]
+    assert pq.read_table(tmp_path / "a.parquet").to_pylist() == expected
     assert sorted(path.name for path in tmp_path.iterdir()) == ["a.jsonl", "a.parquet"]
 
 

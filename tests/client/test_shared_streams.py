@@ -10,7 +10,12 @@ import pytest
 from polefuse.client import Client, Gap, RequestError, Result, Unavailable
 from polefuse.client.event_stream import iterate_result_events
 from polefuse.results.rendering import render_results
-from polefuse.results.row_records import OUTCOME_STREAM_TYPE, PACKED_STREAM_TYPES, ROW_STREAM_TYPE
+from polefuse.results.row_records import (
+    BASIC_ROW_STREAM_TYPE,
+    OUTCOME_STREAM_TYPE,
+    PACKED_STREAM_TYPES,
+    ROW_STREAM_TYPE,
+)
 from polefuse.results.row_stream import split_outcome
 from tests.support.client.shared_streams import ReplicaServer, build_outcome
 
@@ -160,6 +165,7 @@ def test_sector_stream_has_only_the_intersections_of_its_token(token, path, expe
         ("unlimited", PACKED_STREAM_TYPES, OUTCOME_STREAM_TYPE),
         ("unlimited", ROW_STREAM_TYPE, ROW_STREAM_TYPE),
         ("unlimited", f"{ROW_STREAM_TYPE};q=0.9", ROW_STREAM_TYPE),
+        ("unlimited", f"{OUTCOME_STREAM_TYPE}, {BASIC_ROW_STREAM_TYPE}", BASIC_ROW_STREAM_TYPE),
         ("limited", PACKED_STREAM_TYPES, ROW_STREAM_TYPE),
         ("limited", OUTCOME_STREAM_TYPE, "HTTP 406"),
     ],

@@ -169,3 +169,7 @@ def test_fitted_bundle_cannot_overrule_scores_and_classes(tmp_path, has_networks
     if not has_networks:
         (directory / "fusion.json").write_text('{"format_version": 2, "networks": null}')
     check_site(DetectionSite(Case(pole_count=2, scores=(0.55, 0.8), bundle=str(directory))))
+
+
+def test_oversize_vehicle_has_its_reported_size():
+    assert measure_bus_size({"length_m": 32}, {"length_m": 32})[0] == pytest.approx(32, rel=0.15)

@@ -146,11 +146,6 @@ def test_frequent_second_box_duplicates_no_pedestrian():
     check_site(DisagreeingSite(Case(noise_m=0.15), users, add_boxes))
 
 
-@mark_known_issue("the released formats of a result hold at most 25.5 m")
-def test_oversize_vehicle_has_its_reported_size():
-    assert measure_bus_size({"length_m": 32}, {"length_m": 32})[0] == pytest.approx(32, rel=0.15)
-
-
 @mark_known_issue("a token has no width without a length")
 @pytest.mark.parametrize("first_fields", [{"width_m": 4}, {}])
 def test_oversize_width_without_a_length_is_published(first_fields):

@@ -31,7 +31,7 @@ def test_incompressible_tables_grow_only_by_their_headers(row_count):
         generator.integers(0, 256, row_count * dtype.itemsize, np.uint8).view(dtype)
         for dtype in ROW_DTYPES
     ]
-    assert len(assert_round_trip(tables)) < sum(table.nbytes for table in tables) + 200
+    assert len(assert_round_trip(tables)) < sum(table.nbytes for table in tables) + 240
 
 
 def test_words_do_not_depend_on_uninitialized_memory():
@@ -40,7 +40,7 @@ def test_words_do_not_depend_on_uninitialized_memory():
         content, results = np.frombuffer(bytes(range(row_count)), np.uint8), []
         for fill_value in (0, 2**64 - 1):
             words = np.full(20, fill_value, np.uint64)
-            word_count = encode_tables(content, fields, (row_count, 0, 0, 0, 0), words)
+            word_count = encode_tables(content, fields, (row_count, *[0] * 6), words)
             results.append(words[:word_count].tolist())
         assert results[0] == results[1]
 

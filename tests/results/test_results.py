@@ -7,12 +7,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from polefuse.constants import CLASS_NAMES
+from polefuse.results.coverage import WHOLE_AREA_M, ImpairmentReason
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_result, render_results
 from polefuse.results.row_records import parse_record
 from polefuse.results.row_stream import render_record, split_outcome
 from polefuse.results.schema import parse_result
-from polefuse.results.tables import AbstainReason
+from polefuse.results.tables import NO_DUPLICATE, AbstainReason
 from tests.support.outcomes import build_outcome
 
 FRAME = 17_993_000_001
@@ -26,7 +27,7 @@ outcomes = st.builds(
 def test_unpack_inverts_pack_within_rounding(outcome):
     unpacked = unpack_outcome(pack_outcome(outcome))
     tolerances = {"size_m": 0.051, "position_covariance_m2": 0.09}
-    for name in ("objects", "hazards", "tokens"):
+    for name in ("objects", "hazards", "tokens", "impairments", "unobserved"):
         for field, expected in getattr(outcome, name)._asdict().items():
             actual = getattr(getattr(unpacked, name), field)
             assert actual.dtype == expected.dtype
@@ -61,6 +62,23 @@ def test_json_holds_the_stored_values(outcome):
     ] == outcome.hazards.object_ids.tolist()
     assert [index for group in groups for index in group.indices] == outcome.tokens.indices.tolist()
     assert [rate for group in groups for rate in group.rates] == outcome.tokens.rates.tolist()
+    np.testing.assert_allclose(
+        [item.length_m for item in objects], outcome.objects.size_m[:, 0], atol=0.051
+    )
+    assert [item.duplicate_of for item in objects] == [
+        None if key == NO_DUPLICATE else key for key in outcome.objects.duplicate_ids.tolist()
+    ]
+    assert [item.alternative_class for item in objects] == [
+        (*CLASS_NAMES, None)[index] for index in outcome.objects.alternative_class_indices
+    ]
+    assert [
+        (item.pole, ImpairmentReason[item.reason.upper()])
+        for result in results
+        for item in result.impaired_poles
+    ] == list(zip(*outcome.impairments[1:], strict=True))
+    assert [
+        list(item) for result in results for item in result.unobserved_area_m
+    ] == outcome.unobserved.rectangles_m.tolist()
     assert all(render_result(packed, FRAME, key) == line for key, line in lines.items())
     assert render_result(packed, FRAME, 999) is None
 
@@ -74,6 +92,7 @@ def test_abstain_has_a_reason_and_no_content():
     abstain = parse_result(lines[1])
     assert (abstain.status, abstain.abstain_reason) == ("abstain", "no_evidence")
     assert abstain.objects == abstain.hazards == abstain.tokens == []
+    assert abstain.list_unobserved_rectangles() == [WHOLE_AREA_M]
     assert (lines[0], lines[2]) == (expected[0], expected[2])
 
 
@@ -83,8 +102,48 @@ def test_sector_abstain_has_unknown_evidence_age():
     assert (result.abstain_reason, result.evidence_age_ms) == ("outage", None)
 
 
-def test_version_2_outcome_renders_the_same_bytes():
-    fixture = json.loads(Path(__file__).with_name("outcome_version_2.json").read_text())
+def test_result_is_incomplete_exactly_if_it_has_an_unobserved_area():
+    outcome = build_outcome()
+    has_area = outcome.is_incomplete
+    is_flagged = np.arange(25) % 2 == 0
+    lines = render_results(pack_outcome(outcome._replace(is_incomplete=is_flagged)), FRAME)
+    for row, result in enumerate(map(parse_result, lines.values())):
+        assert result.is_incomplete == bool(result.unobserved_area_m)
+        assert result.is_incomplete == (has_area[row] or is_flagged[row])
+        assert (result.unobserved_area_m == [WHOLE_AREA_M]) == (is_flagged[row] > has_area[row])
+
+
+def test_duplicate_that_the_result_does_not_list_is_omitted():
+    outcome = build_outcome(intersection_count=2)
+    outcome.objects.duplicate_ids[:2] = outcome.objects.object_ids[[-1, 1]]
+    result = parse_result(render_result(pack_outcome(outcome), FRAME, 0))
+    assert {item.duplicate_of for item in result.objects} == {None}
+
+
+def read_fixture(version):
+    return json.loads(Path(__file__).with_name(f"outcome_version_{version}.json").read_text())
+
+
+def test_basic_records_have_the_released_bytes_for_both_stored_formats():
+    fixture = read_fixture(3)
+    packed = bytes.fromhex(fixture["packed"])
+    outcome = unpack_outcome(packed)
+    outcome.objects.size_m[0, 0] = 40
+    outcome.objects.duplicate_ids[0] = outcome.objects.object_ids[1]
+    for item in (packed, pack_outcome(outcome)):
+        records = split_outcome(item, FRAME, is_basic=True).extract_contents().values()
+        assert [record.hex() for record in records] == fixture["basic_records"]
+
+
+def test_older_incomplete_result_is_unobserved_everywhere():
+    results = map(parse_result, read_fixture(3)["lines"])
+    areas = [result.list_unobserved_rectangles() for result in results]
+    assert areas == [[WHOLE_AREA_M], [WHOLE_AREA_M], []]
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_released_outcome_renders_the_same_bytes(version):
+    fixture = read_fixture(version)
     lines = render_results(bytes.fromhex(fixture["packed"]), FRAME)
     assert [line.decode() for line in lines.values()] == fixture["lines"]
     records = split_outcome(bytes.fromhex(fixture["packed"]), FRAME).extract_contents()

@@ -48,9 +48,9 @@ def test_damaged_record_is_rendered_or_raises_value_error(start, length, inserti
     assert rendered.startswith(b'{"intersection":%d,' % parsed.intersection)
 
 
-def test_rows_have_the_documented_layout_of_version_2():
+def test_rows_have_the_documented_layout_of_version_3():
     layouts = ["".join(dtype[name].char for name in dtype.names) for dtype in ROW_DTYPES]
-    assert layouts == ["IBiHHHB", "IBHhhhhhBBBBb", "IIBHHB", "IB", "BH"]
+    assert layouts == ["IBiHHHBBBH", "IBHhhhhhBBBBbHHB", "IIBHHB", "IB", "BH", "IB", "hhhh"]
 
 
 @pytest.mark.parametrize("reason", AbstainReason)

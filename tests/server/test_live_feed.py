@@ -12,6 +12,7 @@ import uvloop
 
 from polefuse.constants import SECOND_NS
 from polefuse.results.packing import pack_abstain
+from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.tables import AbstainReason
 from polefuse.server.api.live_feed import PROTECTED_SUBSCRIBER_COUNT, LiveFeed
 from polefuse.server.api.live_subscriber import LiveSubscriber
@@ -44,7 +45,9 @@ class RecordingTransport:
 
 def subscribe(feed, ids=(4,), is_chunked=False, is_binary=False, acquire_slice=None):
     transport = RecordingTransport()
-    transport.subscriber = LiveSubscriber(transport, ids, is_chunked, is_binary)
+    transport.subscriber = LiveSubscriber(
+        transport, ids, is_chunked, ROW_STREAM_TYPE if is_binary else None
+    )
     feed.add_subscriber(transport.subscriber, ids or (4, 5), acquire_slice)
     return transport
 
@@ -159,7 +162,7 @@ def test_stream_yields_its_protection_only_while_its_host_is_unreachable():
         transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
             asyncio.Protocol, listener.accept()[0]
         )
-        first = LiveSubscriber(transport, [4], False, False)
+        first = LiveSubscriber(transport, [4], False, None)
         acquire_slice = asyncio.Event().wait  # There is no time for surplus subscribers.
         feed.add_subscriber(first, [4], acquire_slice)
         for _ in range(PROTECTED_SUBSCRIBER_COUNT):

@@ -2,7 +2,16 @@
 
 import numpy as np
 
-from polefuse.results.tables import HazardTable, ObjectTable, SectorOutcome, TokenTable
+from polefuse.results.tables import (
+    NO_ALTERNATIVE_CLASS,
+    NO_DUPLICATE,
+    AreaTable,
+    HazardTable,
+    ImpairmentTable,
+    ObjectTable,
+    SectorOutcome,
+    TokenTable,
+)
 
 
 def build_outcome(seed=0, intersection_count=25, object_count=22, token_count=100):
@@ -25,7 +34,13 @@ def build_outcome(seed=0, intersection_count=25, object_count=22, token_count=10
         draw_uniform(-3.1, 3.1, total),
         draw_uniform(0.5, 12, total, 2),
         np.column_stack([sigma_x**2, draw_uniform(-1, 1, total) * sigma_x * sigma_y, sigma_y**2]),
+        np.full(total, NO_DUPLICATE, np.int64),
+        np.full(total, NO_ALTERNATIVE_CLASS, np.int8),
     )
+    if object_count > 2:
+        objects.duplicate_ids[::object_count] = objects.object_ids[2::object_count]
+        objects.alternative_class_indices[1::object_count] = offsets[:-1] % 5
+        objects.size_m[2::object_count, 0] += 20
     pairs = objects.object_ids.reshape(intersection_count, object_count)[:, : object_count // 8 * 2]
     pairs = pairs.reshape(-1, 2).copy()
     hazards = HazardTable(
@@ -47,6 +62,10 @@ def build_outcome(seed=0, intersection_count=25, object_count=22, token_count=10
     )
     reasons = np.zeros(intersection_count, np.uint8)
     ages_ms = generator.integers(0, 3, intersection_count) * 100
+    incomplete_rows = np.flatnonzero(ages_ms > 100)
+    coverage_offsets = 2 * np.append(0, np.cumsum(ages_ms > 100))
+    pole_ids = (4 * incomplete_rows[:, None] + [0, 3]).ravel()
+    corners_m = generator.integers(-200, 190, (len(pole_ids), 2), np.int16)
     return SectorOutcome(
         "0123abcd",
         37_000_000,
@@ -57,4 +76,6 @@ def build_outcome(seed=0, intersection_count=25, object_count=22, token_count=10
         hazards,
         tokens,
         ages_ms > 100,
+        ImpairmentTable(coverage_offsets, pole_ids, (pole_ids % 7).astype(np.uint8)),
+        AreaTable(coverage_offsets, np.column_stack([corners_m, corners_m + np.int16(10)])),
     )

@@ -3,13 +3,14 @@
 from polefuse.client.client import Client
 from polefuse.client.connection import RequestError, ServiceUnavailableError
 from polefuse.client.subscription import Gap, Unavailable
-from polefuse.results.schema import DetectedObject, Hazard, PoleTokens, Result
+from polefuse.results.schema import DetectedObject, Hazard, ImpairedPole, PoleTokens, Result
 
 __all__ = [
     "Client",
     "DetectedObject",
     "Gap",
     "Hazard",
+    "ImpairedPole",
     "PoleTokens",
     "RequestError",
     "Result",

@@ -14,6 +14,7 @@ _OBJECT = pa.struct(
     {"id": pa.int64(), "class": pa.string()}
     | dict.fromkeys(_OBJECT_NUMBERS, pa.float64())
     | {"covariance_m2": pa.list_(pa.float64())}
+    | {"duplicate_of": pa.int64(), "alternative_class": pa.string()}
 )
 _HAZARD = pa.struct(
     {
@@ -41,6 +42,8 @@ _SCHEMA: Final = pa.schema(
         "tokens": pa.list_(_POLE_TOKENS),
         "model_hash": pa.string(),
         "is_incomplete": pa.bool_(),
+        "impaired_poles": pa.list_(pa.struct({"pole": pa.int32(), "reason": pa.string()})),
+        "unobserved_area_m": pa.list_(pa.list_(pa.int16())),
     }
 )
 

@@ -58,6 +58,14 @@ _COLUMN_TYPES = {
     "downlink": _SECTOR_KEY | {"wire_bytes": pa.int32()},
     "objects": _OBJECT | {"score": pa.float32()} | _COVARIANCE,
     "truth_objects": _OBJECT,
+    "ambiguous_objects": _RESULT_KEY
+    | {"id": pa.int64(), "duplicate_of": pa.int64(), "alternative_class": pa.string()},
+    "incomplete_results": _RESULT_KEY
+    | {
+        "impaired_poles": pa.list_(pa.int32()),
+        "impairment_reasons": pa.list_(pa.string()),
+        "unobserved_area_m": pa.list_(pa.list_(pa.int16())),
+    },
     # For a recording: the polygon in which it is scored, and the output of the plain tracker.
     "areas": {"intersection": pa.int32(), "x_m": pa.float64(), "y_m": pa.float64()},
     "baseline_objects": _OBJECT

@@ -11,7 +11,13 @@ from polefuse.fusion.geometry import rotate_covariance, rotate_vector
 from polefuse.fusion.slots import Record, RecordArray, SlotTable
 from polefuse.fusion.unanimity import MIN_CONFIRMED_SCORE, compute_score_ceiling
 from polefuse.jit import internal_kernel, kernel
-from polefuse.results.tables import HazardKind, HazardTable, ObjectTable
+from polefuse.results.tables import (
+    NO_ALTERNATIVE_CLASS,
+    NO_DUPLICATE,
+    HazardKind,
+    HazardTable,
+    ObjectTable,
+)
 from polefuse.simd.arrays import load_vector, store_vector
 from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, pack_mask
 
@@ -120,6 +126,8 @@ def build_object_table(
         heading_rad=np.empty(count, np.float32),
         size_m=np.empty((count, 2), np.float32),
         position_covariance_m2=np.empty((count, 3), np.float32),
+        duplicate_ids=np.full(count, NO_DUPLICATE, np.int64),
+        alternative_class_indices=np.full(count, NO_ALTERNATIVE_CLASS, np.int8),
     )
     _fill_objects(table, slot_indices, centres_xy_m, objects)
     return objects

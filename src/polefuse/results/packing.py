@@ -6,10 +6,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.jit import internal_kernel, kernel
+from polefuse.results.coverage import WHOLE_AREA_M
 from polefuse.results.row_types import (
     HAZARD_ROW,
+    IMPAIRMENT_ROW,
     OBJECT_ROW,
     POLE_ROW,
+    RECTANGLE_ROW,
     RESULT_ROW,
     ROW_DTYPES,
     TOKEN_ROW,
@@ -26,10 +29,13 @@ from polefuse.results.rows import (
 )
 from polefuse.results.tables import (
     CORRELATION_STEP_COUNT,
+    NO_DUPLICATE,
     SIGMA_STEP_CM,
     UNKNOWN_EVIDENCE_AGE_MS,
     AbstainReason,
+    AreaTable,
     HazardTable,
+    ImpairmentTable,
     ObjectTable,
     SectorOutcome,
     TokenTable,
@@ -53,6 +59,17 @@ def _round_hundredths(value: float) -> int:
 
 
 @internal_kernel
+def _find_duplicate_number(objects: ObjectTable, result_index: int, index: int) -> int:
+    """Return the duplicate_number of the object at index; 0 if its result lacks the duplicate."""
+    if objects.duplicate_ids[index] != NO_DUPLICATE:
+        start = objects.offsets[result_index]
+        for other in range(start, objects.offsets[result_index + 1]):
+            if other != index and objects.object_ids[other] == objects.duplicate_ids[index]:
+                return int(other - start + 1)
+    return 0
+
+
+@internal_kernel
 def _quantize_objects(objects: ObjectTable, results: Rows, rows: Rows) -> int:
     """Fill rows and the results' object_count, skipping abstains. Return the row count."""
     row_count = 0
@@ -70,7 +87,11 @@ def _quantize_objects(objects: ObjectTable, results: Rows, rows: Rows) -> int:
             row["vy_cm_s"] = _round_hundredths(objects.velocity_xy_m_s[index, 1])
             heading_rad = (objects.heading_rad[index] + np.pi) % (2 * np.pi) - np.pi
             row["heading_centirad"] = _round_hundredths(heading_rad)
-            row["length_dm"] = _round_within(objects.size_m[index, 0] * 10.0, 0, _UINT8_MAX)
+            length_dm = _round_within(objects.size_m[index, 0] * 10.0, 0, _INT16_MAX)
+            row["length_dm"] = min(length_dm, _UINT8_MAX)
+            row["extra_length_dm"] = max(length_dm - _UINT8_MAX, 0)
+            row["duplicate_number"] = _find_duplicate_number(objects, result_index, index)
+            row["alternative_class_number"] = objects.alternative_class_indices[index] + 1
             row["width_dm"] = _round_within(objects.size_m[index, 1] * 10.0, 0, _UINT8_MAX)
             xx, xy, yy = objects.position_covariance_m2[index]
             # These limits keep the rounded covariance positive definite.
@@ -131,10 +152,46 @@ def _group_tokens(tokens: TokenTable, results: Rows, poles: Rows, rows: Rows) ->
     return pole_count, row_count
 
 
+@internal_kernel
+def _copy_impairments(impairments: ImpairmentTable, results: Rows, rows: Rows) -> int:
+    """Fill rows and the results' impairment_count, skipping abstains. Return the row count."""
+    row_count = 0
+    for result_index, result in enumerate(results):
+        start, end = impairments.offsets[result_index], impairments.offsets[result_index + 1]
+        for index in range(start, end if result["has_coverage"] else start):
+            rows[row_count]["pole"] = impairments.pole_ids[index]
+            rows[row_count]["reason"] = impairments.reasons[index]
+            result["impairment_count"] += 1
+            row_count += 1
+    return row_count
+
+
+@internal_kernel
+def _copy_rectangles(area: AreaTable, results: Rows, rows: Rows) -> int:
+    """Fill rows and the results' rectangle_count, skipping abstains. Return the row count.
+
+    Afterwards, a result is incomplete exactly if it has a rectangle.
+    """
+    row_count = 0
+    for result_index, result in enumerate(results):
+        start, end = area.offsets[result_index], area.offsets[result_index + 1]
+        count = max(end - start, result["incomplete_flag"]) * result["has_coverage"]
+        for index in range(start, start + count):
+            row = rows[row_count]
+            row["west_m"], row["south_m"], row["east_m"], row["north_m"] = WHOLE_AREA_M
+            if index < end:
+                row["west_m"], row["south_m"], row["east_m"], row["north_m"] = area.rectangles_m[
+                    index
+                ]
+            row_count += 1
+        result["rectangle_count"], result["incomplete_flag"] = count, count > 0
+    return row_count
+
+
 @kernel
 def _encode_outcome(
     columns: tuple[NDArray[np.int64], NDArray[np.uint8], NDArray[np.int64], NDArray[np.bool_]],
-    tables: tuple[ObjectTable, HazardTable, TokenTable],
+    tables: tuple[ObjectTable, HazardTable, TokenTable, ImpairmentTable, AreaTable],
     words: bytearray,
 ) -> Encoding:
     """Convert columns and tables to fixed-point rows, and pass those to encode_all_tables."""
@@ -144,22 +201,28 @@ def _encode_outcome(
     hazards = np.empty(tables[1].offsets[-1], HAZARD_ROW)
     poles = np.empty(tables[2].offsets[-1], POLE_ROW)
     tokens = np.empty(tables[2].offsets[-1], TOKEN_ROW)
+    impairments = np.empty(tables[3].offsets[-1], IMPAIRMENT_ROW)
+    rectangles = np.empty(tables[4].offsets[-1] + len(results), RECTANGLE_ROW)
     for index, result in enumerate(results):
         result["intersection"] = intersection_ids[index]
         result["abstain_reason"] = abstain_reasons[index]
         result["evidence_age_ms"] = min(evidence_ages_ms[index], _INT32_MAX)
-        result["incomplete_flag"] = is_incomplete[index] and not abstain_reasons[index]
+        result["incomplete_flag"] = is_incomplete[index]
+        result["has_coverage"] = not abstain_reasons[index]
     object_count = _quantize_objects(tables[0], results, objects)
     hazard_count = _quantize_hazards(tables[1], results, hazards)
     pole_count, token_count = _group_tokens(tables[2], results, poles, tokens)
     rows = objects[:object_count], hazards[:hazard_count], poles[:pole_count], tokens[:token_count]
-    return encode_all_tables((results, *rows), words)
+    impairments = impairments[: _copy_impairments(tables[3], results, impairments)]
+    rectangles = rectangles[: _copy_rectangles(tables[4], results, rectangles)]
+    return encode_all_tables((results, *rows, impairments, rectangles), words)
 
 
 def pack_outcome(outcome: SectorOutcome) -> bytes:
-    """Return the stored form of outcome. An abstain keeps no objects, hazards or tokens."""
+    """Return the stored form of outcome. An abstain keeps no rows of its tables."""
     result_count = len(outcome.intersection_ids)
-    objects, hazards, tokens = tables = outcome.objects, outcome.hazards, outcome.tokens
+    objects, hazards, tokens = outcome.objects, outcome.hazards, outcome.tokens
+    tables = objects, hazards, tokens, outcome.impairments, outcome.unobserved
     for table in tables:
         if len(table.offsets) != result_count + 1:
             raise ValueError(
@@ -171,6 +234,8 @@ def pack_outcome(outcome: SectorOutcome) -> bytes:
         + OBJECT_ROW.itemsize * objects.offsets.item(-1)
         + HAZARD_ROW.itemsize * hazards.offsets.item(-1)
         + (POLE_ROW.itemsize + TOKEN_ROW.itemsize) * tokens.offsets.item(-1)
+        + IMPAIRMENT_ROW.itemsize * outcome.impairments.offsets.item(-1)
+        + RECTANGLE_ROW.itemsize * (outcome.unobserved.offsets.item(-1) + result_count)
     )
     columns = (
         outcome.intersection_ids,
@@ -212,18 +277,24 @@ def _expand_objects(results: Rows, rows: Rows) -> ObjectTable:
     sigma_x_m = _scale_field(rows, "sigma_x_steps", 1 / _SIGMA_STEPS_PER_M)
     sigma_y_m = _scale_field(rows, "sigma_y_steps", 1 / _SIGMA_STEPS_PER_M)
     correlation = _scale_field(rows, "correlation_steps", 1 / CORRELATION_STEP_COUNT)
+    offsets, numbers = _compute_offsets(results["object_count"]), rows["duplicate_number"]
+    duplicate_rows = offsets[:-1].repeat(results["object_count"]) + numbers - 1
+    size_m = _scale_fields(rows, ("length_dm", "width_dm"), 0.1)
+    size_m[:, 0] += _scale_field(rows, "extra_length_dm", 0.1)
     return ObjectTable(
-        offsets=_compute_offsets(results["object_count"]),
+        offsets=offsets,
         object_ids=rows["id"].astype(np.uint32),
         class_indices=rows["class_index"].astype(np.uint8),
         scores=_scale_field(rows, "score_permille", 0.001),
         position_xy_m=_scale_fields(rows, ("x_cm", "y_cm"), 0.01),
         velocity_xy_m_s=_scale_fields(rows, ("vx_cm_s", "vy_cm_s"), 0.01),
         heading_rad=_scale_field(rows, "heading_centirad", 0.01),
-        size_m=_scale_fields(rows, ("length_dm", "width_dm"), 0.1),
+        size_m=size_m,
         position_covariance_m2=np.column_stack(
             [sigma_x_m**2, correlation * sigma_x_m * sigma_y_m, sigma_y_m**2]
         ),
+        duplicate_ids=np.where(numbers, rows["id"][duplicate_rows].astype(np.int64), NO_DUPLICATE),
+        alternative_class_indices=rows["alternative_class_number"].astype(np.int8) - np.int8(1),
     )
 
 
@@ -264,4 +335,13 @@ def unpack_outcome(packed: bytes) -> SectorOutcome:
         hazards=_expand_hazards(rows.results, rows.hazards),
         tokens=_expand_tokens(rows.results, rows.poles, rows.tokens),
         is_incomplete=rows.results["incomplete_flag"] == 1,
+        impairments=ImpairmentTable(
+            _compute_offsets(rows.results["impairment_count"]),
+            rows.impairments["pole"].astype(np.int64),
+            rows.impairments["reason"].astype(np.uint8),
+        ),
+        unobserved=AreaTable(
+            _compute_offsets(rows.results["rectangle_count"]),
+            rows.rectangles.view(np.int16).reshape(-1, 4).copy(),
+        ),
     )

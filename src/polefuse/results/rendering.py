@@ -22,7 +22,8 @@ from polefuse.results.chunks import (
     encode_text,
     write_text,
 )
-from polefuse.results.row_types import OutcomeRows, Rows
+from polefuse.results.coverage import ImpairmentReason
+from polefuse.results.row_types import OutcomeRows, Rows, Tables
 from polefuse.results.rows import decode_all_tables, parse_header
 from polefuse.results.tables import (
     CORRELATION_STEP_COUNT,
@@ -75,6 +76,15 @@ _HEADING: Final = encode_text(',"heading_rad":')
 _LENGTH: Final = encode_text(',"length_m":')
 _WIDTH: Final = encode_text(',"width_m":')
 _COVARIANCE: Final = encode_text(',"covariance_m2":[')
+_DUPLICATE_OF: Final = encode_text(',"duplicate_of":')
+_ALTERNATIVE_CLASS_BY_INDEX: Final = _build_text_table(
+    (f',"alternative_class":"{name}"' for name in CLASS_NAMES), row_bytes=40
+)
+_IMPAIRED_POLES: Final = encode_text(',"impaired_poles":[')
+_REASON_BY_INDEX: Final = _build_text_table(
+    (f',"reason":"{reason.name.lower()}"}}' for reason in ImpairmentReason), row_bytes=32
+)
+_UNOBSERVED_AREA: Final = encode_text('],"unobserved_area_m":[')
 _HAZARDS: Final = encode_text('],"hazards":[')
 _A_ID: Final = encode_text('{"a_id":')
 _B_ID: Final = encode_text(',"b_id":')
@@ -90,6 +100,8 @@ _RATES: Final = encode_text('],"rates":[')
 _COMMA: Final = encode_text(",")
 _MINUS: Final = encode_text("-")
 _POINT: Final = encode_text(".")
+_ARRAY_START: Final = encode_text("[")
+_ARRAY_END: Final = encode_text("]")
 _OBJECT_END: Final = encode_text("}")
 _ARRAY_AND_OBJECT_END: Final = encode_text("]}")
 _SMALL_INTEGERS: Final = _build_text_table(map(str, range(256)), row_bytes=4)
@@ -98,8 +110,9 @@ _ASCII_ZERO: Final = ord("0")
 # Decimal places of a fixed-point number.
 _TENTHS, _HUNDREDTHS, _THOUSANDTHS, _TEN_THOUSANDTHS = np.arange(1, 5)
 # Bounds on the text of one row, which include the padding that a table's last text writes.
-_MAX_ROW_BYTES: Final = 256
+_MAX_ROW_BYTES: Final = 320
 _MAX_TOKEN_BYTES: Final = 12
+_MAX_COVERAGE_ROW_BYTES: Final = 64
 _ALL_INTERSECTIONS: Final = -1
 # The buffer, the text before and after each result, frame, capture_time_ms and intersection ID.
 _Request = tuple[Text, bytes, bytes, int, int, int]
@@ -160,7 +173,8 @@ def _write_decimal_field(
 
 
 @internal_kernel
-def _write_object(buffer: Text, end: int, row: Any) -> int:
+def _write_object(buffer: Text, end: int, objects: Rows, index: int) -> int:
+    row = objects[index]
     sigma_x_cm = row["sigma_x_steps"] * SIGMA_STEP_CM
     sigma_y_cm = row["sigma_y_steps"] * SIGMA_STEP_CM
     steps = row["correlation_steps"]
@@ -174,12 +188,19 @@ def _write_object(buffer: Text, end: int, row: Any) -> int:
     end = write(buffer, end, _VX, np.int64(row["vx_cm_s"]), _HUNDREDTHS)
     end = write(buffer, end, _VY, np.int64(row["vy_cm_s"]), _HUNDREDTHS)
     end = write(buffer, end, _HEADING, np.int64(row["heading_centirad"]), _HUNDREDTHS)
-    end = write(buffer, end, _LENGTH, np.int64(row["length_dm"]), _TENTHS)
+    end = write(buffer, end, _LENGTH, np.int64(row["length_dm"] + row["extra_length_dm"]), _TENTHS)
     end = write(buffer, end, _WIDTH, np.int64(row["width_dm"]), _TENTHS)
     end = write(buffer, end, _COVARIANCE, sigma_x_cm * sigma_x_cm, _TEN_THOUSANDTHS)
     end = write(buffer, end, _COMMA, xy_cm2, _TEN_THOUSANDTHS)
     end = write(buffer, end, _COMMA, sigma_y_cm * sigma_y_cm, _TEN_THOUSANDTHS)
-    return write_text(buffer, end, _ARRAY_AND_OBJECT_END)
+    end = write_text(buffer, end, _ARRAY_END)
+    if row["duplicate_number"]:
+        duplicate_id = np.int64(objects[row["duplicate_number"] - 1]["id"])
+        end = _write_integer_field(buffer, end, _DUPLICATE_OF, duplicate_id)
+    if row["alternative_class_number"]:
+        class_index = np.uint64(row["alternative_class_number"] - 1)
+        end = _write_table_text(buffer, end, _ALTERNATIVE_CLASS_BY_INDEX, class_index)
+    return write_text(buffer, end, _OBJECT_END)
 
 
 @internal_kernel
@@ -221,13 +242,30 @@ def _write_summary(buffer: Text, end: int, row: Any, frame: int, capture_time_ms
 
 
 @internal_kernel
+def _write_coverage(buffer: Text, end: int, impairments: Rows, rectangles: Rows) -> int:
+    end = write_text(buffer, end, _IMPAIRED_POLES)
+    for index in range(len(impairments)):
+        row, end = impairments[index], _write_text_if(buffer, end, _COMMA, index > 0)
+        end = _write_integer_field(buffer, end, _POLE, np.int64(row["pole"]))
+        end = _write_table_text(buffer, end, _REASON_BY_INDEX, np.uint64(row["reason"]))
+    end = write_text(buffer, end, _UNOBSERVED_AREA)
+    for index in range(len(rectangles)):
+        area, end = rectangles[index], _write_text_if(buffer, end, _COMMA, index > 0)
+        end = _write_integer_field(buffer, end, _ARRAY_START, np.int64(area["west_m"]))
+        for edge_m in (area["south_m"], area["east_m"], area["north_m"]):
+            end = _write_integer_field(buffer, end, _COMMA, np.int64(edge_m))
+        end = write_text(buffer, end, _ARRAY_END)
+    return write_text(buffer, end, _ARRAY_END)
+
+
+@internal_kernel
 def _write_arrays(
     buffer: Text, end: int, objects: Rows, hazards: Rows, poles: Rows, tokens: Rows
 ) -> int:
     """Write one result's rows, and leave the array of its tokens open."""
     end = write_text(buffer, end, _OBJECTS)
     for index in range(len(objects)):
-        end = _write_object(buffer, _write_text_if(buffer, end, _COMMA, index > 0), objects[index])
+        end = _write_object(buffer, _write_text_if(buffer, end, _COMMA, index > 0), objects, index)
     end = write_text(buffer, end, _HAZARDS)
     for index in range(len(hazards)):
         end = _write_hazard(buffer, _write_text_if(buffer, end, _COMMA, index > 0), hazards[index])
@@ -241,11 +279,9 @@ def _write_arrays(
 
 
 @kernel
-def _render_rows(
-    tables: tuple[Rows, Rows, Rows, Rows, Rows], request: _Request
-) -> list[tuple[int, int, int]]:
+def _render_rows(tables: Tables, request: _Request) -> list[tuple[int, int, int]]:
     """Write one chunk per selected result of OutcomeRows.tables; return the ranges of Chunks."""
-    results, objects, hazards, poles, tokens = tables
+    results, objects, hazards, poles, tokens, impairments, rectangles = tables
     buffer, prefix_bytes, suffix_bytes, frame, capture_time_ms, intersection = request
     ranges = np.empty((len(results), 3), np.int64)
     prefix, suffix = np.frombuffer(prefix_bytes, np.uint8), np.frombuffer(suffix_bytes, np.uint8)
@@ -254,10 +290,18 @@ def _render_rows(
         own_objects, objects = objects[: result["object_count"]], objects[result["object_count"] :]
         own_hazards, hazards = hazards[: result["hazard_count"]], hazards[result["hazard_count"] :]
         own_poles, poles = poles[: result["pole_count"]], poles[result["pole_count"] :]
+        impairment_count, rectangle_count = result["impairment_count"], result["rectangle_count"]
+        own_impairments, impairments = (
+            impairments[:impairment_count],
+            impairments[impairment_count:],
+        )
+        own_rectangles, rectangles = rectangles[:rectangle_count], rectangles[rectangle_count:]
         if intersection == _ALL_INTERSECTIONS or intersection == result["intersection"]:
             start = end
             end = write_text(buffer, start + CHUNK_HEADER_BYTES, prefix)
             end = _write_summary(buffer, end, result, frame, capture_time_ms)
+            if result["has_coverage"]:
+                end = _write_coverage(buffer, end, own_impairments, own_rectangles)
             end = _write_arrays(buffer, end, own_objects, own_hazards, own_poles, tokens)
             end = write_text(buffer, end, suffix)
             end = close_chunk(buffer, start, end, result["intersection"], ranges[count])
@@ -277,12 +321,13 @@ def _render_outcome(
 def _build_request(
     model_hash: bytes, phase_ns: int, row_counts: Sequence[int], frame: int, intersection: int
 ) -> _Request:
-    """row_counts begins with that of the results and ends with that of the tokens."""
-    result_count, *other_counts, token_count = row_counts
+    """row_counts is in the stored order or that of ROW_DTYPES."""
+    result_count, *other_counts, token_count, impairment_count, rectangle_count = row_counts
     max_bytes = (
         result_count * (2 * _MAX_ROW_BYTES + len(model_hash))
         + sum(other_counts) * _MAX_ROW_BYTES
         + token_count * _MAX_TOKEN_BYTES
+        + (impairment_count + rectangle_count) * _MAX_COVERAGE_ROW_BYTES
     )
     suffix = b'],"model_hash":"%b"}%b' % (model_hash, _EVENT_END)
     capture_time_ms = (frame * FRAME_PERIOD_NS + phase_ns) // MILLISECOND_NS

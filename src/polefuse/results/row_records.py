@@ -6,12 +6,13 @@ docs/operating/api.md specifies the records. row_stream.py writes them.
 import functools
 import itertools
 import struct
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Sequence
 from typing import Any, Final
 
 from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.results.coverage import ImpairmentReason
 from polefuse.results.row_types import ROW_DTYPES
-from polefuse.results.schema import DetectedObject, Hazard, PoleTokens, Result
+from polefuse.results.schema import DetectedObject, Hazard, ImpairedPole, PoleTokens, Result
 from polefuse.results.tables import (
     CORRELATION_STEP_COUNT,
     SIGMA_STEP_CM,
@@ -20,7 +21,9 @@ from polefuse.results.tables import (
     HazardKind,
 )
 
-ROW_STREAM_TYPE: Final = "application/vnd.polefuse.rows.v2"
+ROW_STREAM_TYPE: Final = "application/vnd.polefuse.rows.v3"
+# The same records without the columns and tables that outcome format 4 appended.
+BASIC_ROW_STREAM_TYPE: Final = "application/vnd.polefuse.rows.v2"
 # Each record is a frame and a whole sector's stored outcome, which only row_stream.py can decode.
 OUTCOME_STREAM_TYPE: Final = "application/vnd.polefuse.outcomes.v1"
 # The Accept header that lets the node choose the smaller of the two.
@@ -28,15 +31,16 @@ PACKED_STREAM_TYPES: Final = f"{OUTCOME_STREAM_TYPE}, {ROW_STREAM_TYPE}"
 RECORD_SIZE: Final = struct.Struct("<I")  # of the record that follows
 RECORD_HEADER: Final = struct.Struct("<qIB")  # frame, phase_ns, length of the model hash
 
-_RESULT, _OBJECT, _HAZARD, _POLE, _TOKEN = (
+_RESULT, _OBJECT, _HAZARD, _POLE, _TOKEN, _IMPAIRMENT, _RECTANGLE = (
     struct.Struct("<" + "".join(dtype[name].char for name in dtype.names or ()))
     for dtype in ROW_DTYPES
 )
 _REASON_NAMES: Final = tuple(reason.name.lower() if reason else None for reason in AbstainReason)
 _FLAG_VALUES: Final = (False, True, None)
 _KIND_NAMES: Final = tuple(kind.name.lower() for kind in HazardKind)
+_IMPAIRMENT_NAMES: Final = tuple(reason.name.lower() for reason in ImpairmentReason)
+_CLASSES_BY_NUMBER: Final = (None, *CLASS_NAMES)
 # By the value of a one-byte field.
-_SIZES_M: Final = tuple(size_dm / 10 for size_dm in range(256))
 _VARIANCES_M2: Final = tuple((steps * SIGMA_STEP_CM) ** 2 / 10_000 for steps in range(256))
 _COVARIANCE_STEP_CM2: Final = SIGMA_STEP_CM**2 / CORRELATION_STEP_COUNT
 
@@ -84,10 +88,10 @@ def _parse_tables(record: bytes) -> Result:
         start, offset = offset, offset + row.size * row_count
         return row.iter_unpack(record[start:offset])
 
-    ((intersection, reason, age_ms, object_count, hazard_count, pole_count, incomplete),) = (
-        read_table(_RESULT, 1)
-    )
-    objects = _build_objects(read_table(_OBJECT, object_count))
+    (result,) = read_table(_RESULT, 1)
+    intersection, reason, age_ms, object_count, hazard_count, pole_count, incomplete = result[:7]
+    has_coverage, impairment_count, rectangle_count = result[7:]
+    objects = _build_objects(list(read_table(_OBJECT, object_count)))
     hazards = [
         Hazard(
             a_id, b_id, _KIND_NAMES[kind], score_permille / 1000, time_cs / 100, _FLAG_VALUES[alarm]
@@ -101,6 +105,11 @@ def _parse_tables(record: bytes) -> Result:
         tokens.append(
             PoleTokens(pole, indices, list(_build_rate_parser(token_count)(record, start)))
         )
+    impaired_poles = [
+        ImpairedPole(pole, _IMPAIRMENT_NAMES[index])
+        for pole, index in read_table(_IMPAIRMENT, impairment_count)
+    ]
+    rectangles = list(read_table(_RECTANGLE, rectangle_count))
     if offset != len(record):
         raise ValueError(f"record of frame {frame} has {len(record)} bytes, expected {offset}")
     return Result(
@@ -115,10 +124,12 @@ def _parse_tables(record: bytes) -> Result:
         tokens=tokens,
         model_hash=model_hash,
         is_incomplete=_FLAG_VALUES[incomplete],
+        impaired_poles=impaired_poles if has_coverage else None,
+        unobserved_area_m=rectangles if has_coverage else None,
     )
 
 
-def _build_objects(rows: Iterable[tuple[int, ...]]) -> list[DetectedObject]:
+def _build_objects(rows: Sequence[tuple[int, ...]]) -> list[DetectedObject]:
     """Convert rows of OBJECT_ROW, whose field names give their units."""
     return [
         DetectedObject(
@@ -130,16 +141,21 @@ def _build_objects(rows: Iterable[tuple[int, ...]]) -> list[DetectedObject]:
             vx / 100,
             vy / 100,
             heading / 100,
-            _SIZES_M[length],
-            _SIZES_M[width],
+            (length + extra_length) / 10,
+            width / 10,
             (
                 _VARIANCES_M2[sigma_x],
                 int(sigma_x * sigma_y * rho * _COVARIANCE_STEP_CM2) / 10_000 if rho else 0.0,
                 _VARIANCES_M2[sigma_y],
             ),
+            rows[duplicate - 1][0] if duplicate else None,
+            _CLASSES_BY_NUMBER[alternative],
         )
-        for key, kind, score, x, y, vx, vy, heading, length, width, sigma_x, sigma_y, rho in rows
-    ]
+        for (
+            key, kind, score, x, y, vx, vy, heading, length, width, sigma_x, sigma_y, rho,
+            extra_length, duplicate, alternative,
+        ) in rows
+    ]  # fmt: skip
 
 
 @functools.cache

@@ -19,6 +19,9 @@ RESULT_ROW: Final = np.dtype(
         ("hazard_count", "<u2"),
         ("pole_count", "<u2"),
         ("incomplete_flag", "u1"),
+        ("has_coverage", "u1"),  # 0 in an abstain, and if the outcome's format had no such tables
+        ("impairment_count", "u1"),
+        ("rectangle_count", "<u2"),
     ]
 )
 OBJECT_ROW: Final = np.dtype(
@@ -36,6 +39,9 @@ OBJECT_ROW: Final = np.dtype(
         ("sigma_x_steps", "u1"),
         ("sigma_y_steps", "u1"),
         ("correlation_steps", "i1"),
+        ("extra_length_dm", "<u2"),  # beyond the maximum of length_dm
+        ("duplicate_number", "<u2"),  # 0, or 1 + the index of another object of the same result
+        ("alternative_class_number", "u1"),  # 0, or 1 + a class index
     ]
 )
 HAZARD_ROW: Final = np.dtype(
@@ -51,8 +57,24 @@ HAZARD_ROW: Final = np.dtype(
 POLE_ROW: Final = np.dtype([("pole", "<u4"), ("token_count", "u1")])
 # index_step is the token's index minus the previous index of the same pole, or minus 0.
 TOKEN_ROW: Final = np.dtype([("index_step", "u1"), ("rate", "<u2")])
+IMPAIRMENT_ROW: Final = np.dtype([("pole", "<u4"), ("reason", "u1")])
+RECTANGLE_ROW: Final = np.dtype(
+    [(name, "<i2") for name in ("west_m", "south_m", "east_m", "north_m")]
+)
 
-ROW_DTYPES: Final = (RESULT_ROW, OBJECT_ROW, HAZARD_ROW, POLE_ROW, TOKEN_ROW)
+ROW_DTYPES: Final = (
+    RESULT_ROW,
+    OBJECT_ROW,
+    HAZARD_ROW,
+    POLE_ROW,
+    TOKEN_ROW,
+    IMPAIRMENT_ROW,
+    RECTANGLE_ROW,
+)
+Tables = tuple[Rows, Rows, Rows, Rows, Rows, Rows, Rows]  # in the order of ROW_DTYPES
+# The columns that outcome format 4 appended to RESULT_ROW and OBJECT_ROW.
+RESULT_EXTENSION: Final = ("has_coverage", "impairment_count", "rectangle_count")
+OBJECT_EXTENSION: Final = ("extra_length_dm", "duplicate_number", "alternative_class_number")
 
 
 class OutcomeRows(NamedTuple):
@@ -65,8 +87,10 @@ class OutcomeRows(NamedTuple):
     hazards: Rows
     poles: Rows
     tokens: Rows
+    impairments: Rows
+    rectangles: Rows
 
     @property
-    def tables(self) -> tuple[Rows, Rows, Rows, Rows, Rows]:
+    def tables(self) -> Tables:
         """The tables in the order of ROW_DTYPES."""
         return self[2:]

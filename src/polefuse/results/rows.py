@@ -21,29 +21,40 @@ from polefuse.results.column_code import (
 from polefuse.results.row_types import (
     ABSENT_FLAG,
     HAZARD_ROW,
+    IMPAIRMENT_ROW,
+    OBJECT_EXTENSION,
     OBJECT_ROW,
     POLE_ROW,
+    RECTANGLE_ROW,
+    RESULT_EXTENSION,
     RESULT_ROW,
+    ROW_DTYPES,
     TOKEN_ROW,
     OutcomeRows,
     Rows,
+    Tables,
 )
 
-FORMAT_VERSION: Final = 3
+FORMAT_VERSION: Final = 4
 # Whether any row is not an abstain, the word count, and the stored row counts.
 Encoding = tuple[bool, int, tuple[int, ...]]
 
 # Results and hazards are stored first, so that a replica's status needs to decode nothing else.
-_STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, POLE_ROW, TOKEN_ROW)
+_STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, *ROW_DTYPES[3:])
 _STORED_FIELDS: Final = describe_fields(_STORED_DTYPES)
 _FIELD_NAMES: Final = [name for dtype in _STORED_DTYPES for name in dtype.names or ()]
-_VERSION_2_FIELDS: Final = _STORED_FIELDS[~np.isin(_FIELD_NAMES, ("incomplete_flag", "alarm_flag"))]
-_VERSIONS: Final = [2, FORMAT_VERSION]
+_IS_EXTENSION: Final = np.isin(_FIELD_NAMES, RESULT_EXTENSION + OBJECT_EXTENSION)
+_IS_FLAG: Final = np.isin(_FIELD_NAMES, ("incomplete_flag", "alarm_flag"))
+_VERSION_3_FIELDS: Final = _STORED_FIELDS[~_IS_EXTENSION]
+_VERSION_2_FIELDS: Final = _STORED_FIELDS[~(_IS_EXTENSION | _IS_FLAG)]
 _ROW_BYTES: Final = tuple(dtype.itemsize for dtype in _STORED_DTYPES)
 # Version, whether any row is not an abstain, length of the model hash, phase_ns, word count, and
 # one row count per entry of _STORED_DTYPES. Its size keeps the words aligned.
-_HEADER: Final = struct.Struct("<B?HII5I")
-_HEADER_BYTES: Final = _HEADER.size
+_HEADER: Final = struct.Struct("<B?HII7I")
+# Versions 2 and 3 have no tables of impairments and rectangles.
+_SHORT_HEADER: Final = struct.Struct("<B?HII5I")
+_HEADERS: Final = {2: _SHORT_HEADER, 3: _SHORT_HEADER, FORMAT_VERSION: _HEADER}
+_HEADER_BYTES, _SHORT_HEADER_BYTES = _HEADER.size, _SHORT_HEADER.size
 _WORD_BYTES: Final = 8
 _HAS_RESULT_OFFSET: Final = 1
 _CHECKSUM: Final = struct.Struct("<I")
@@ -57,15 +68,18 @@ def allocate_words(table_bytes: int) -> bytearray:
 
 
 @kernel
-def encode_all_tables(tables: tuple[Rows, Rows, Rows, Rows, Rows], words: bytearray) -> Encoding:
+def encode_all_tables(tables: Tables, words: bytearray) -> Encoding:
     """Write OutcomeRows.tables to words, and return the values that finish_outcome needs."""
-    results, objects, hazards, poles, tokens = tables
-    row_counts = len(results), len(hazards), len(objects), len(poles), len(tokens)
-    content = np.empty(
-        results.nbytes + hazards.nbytes + objects.nbytes + poles.nbytes + tokens.nbytes, np.uint8
-    )
+    results, objects, hazards, poles, tokens, impairments, rectangles = tables
+    first_counts = len(results), len(hazards), len(objects), len(poles), len(tokens)
+    row_counts = (*first_counts, len(impairments), len(rectangles))
+    byte_count = 0
+    for index in range(len(row_counts)):
+        byte_count += _ROW_BYTES[index] * row_counts[index]
+    content = np.empty(byte_count, np.uint8)
     end = write_rows(content, write_rows(content, 0, results), hazards)
-    write_rows(content, write_rows(content, write_rows(content, end, objects), poles), tokens)
+    end = write_rows(content, write_rows(content, write_rows(content, end, objects), poles), tokens)
+    write_rows(content, write_rows(content, end, impairments), rectangles)
     word_count = encode_tables(content, _STORED_FIELDS, row_counts, np.frombuffer(words, np.uint64))
     has_result = False
     for result in results:
@@ -99,16 +113,17 @@ def parse_header(packed: bytes) -> tuple[bytes, int, int, tuple[int, ...]]:
     """Verify packed, and return its model hash, phase_ns, word count and stored row counts."""
     if len(packed) < _HEADER.size:
         raise ValueError(f"outcome has {len(packed)} bytes, expected at least {_HEADER.size}")
-    version, _, hash_length, phase_ns, word_count, *row_counts = _HEADER.unpack_from(packed)
-    if version not in _VERSIONS:
-        raise ValueError(f"outcome has format version {version}, expected one of {_VERSIONS}")
-    max_word_count = (len(packed) - _HEADER_BYTES) // _WORD_BYTES
+    if (header := _HEADERS.get(packed[0])) is None:
+        raise ValueError(f"outcome has format version {packed[0]}, expected one of {[*_HEADERS]}")
+    _, _, hash_length, phase_ns, word_count, *row_counts = header.unpack_from(packed)
+    row_counts += [0] * (len(_STORED_DTYPES) - len(row_counts))
+    max_word_count = (len(packed) - header.size) // _WORD_BYTES
     if (
         zlib.crc32(packed) != _CHECKSUM_RESIDUE
         or not MIN_WORD_COUNT <= word_count <= max_word_count
     ):
         raise ValueError(f"outcome of {len(packed)} bytes has a wrong checksum or word count")
-    hash_start = _HEADER_BYTES + _WORD_BYTES * word_count
+    hash_start = header.size + _WORD_BYTES * word_count
     return packed[hash_start : hash_start + hash_length], phase_ns, word_count, tuple(row_counts)
 
 
@@ -122,17 +137,24 @@ def _decode_content(
     packed: bytes, word_count: int, row_counts: tuple[int, ...], byte_count: int
 ) -> NDArray[np.uint8]:
     """Return the first stored tables, whose sizes sum to byte_count."""
-    body = np.frombuffer(packed, np.uint8)[_HEADER_BYTES:][: _WORD_BYTES * word_count]
-    content = np.full(byte_count, ABSENT_FLAG, np.uint8)
-    fields = _STORED_FIELDS if packed[0] == FORMAT_VERSION else _VERSION_2_FIELDS
+    version, header_bytes, fields = packed[0], _HEADER_BYTES, _STORED_FIELDS
+    if version != FORMAT_VERSION:
+        header_bytes = _SHORT_HEADER_BYTES
+        fields = _VERSION_2_FIELDS if version == 2 else _VERSION_3_FIELDS
+    body = np.frombuffer(packed, np.uint8)[header_bytes:][: _WORD_BYTES * word_count]
+    content = np.zeros(byte_count, np.uint8)
     decode_tables(content, fields, row_counts, body.view(np.uint64))
+    if version == 2:
+        end = _ROW_BYTES[0] * row_counts[0]
+        for result in content[:end].view(RESULT_ROW):
+            result["incomplete_flag"] = ABSENT_FLAG
+        for hazard in content[end : end + _ROW_BYTES[1] * row_counts[1]].view(HAZARD_ROW):
+            hazard["alarm_flag"] = ABSENT_FLAG
     return content
 
 
 @kernel
-def decode_all_tables(
-    packed: bytes, word_count: int, row_counts: tuple[int, ...]
-) -> tuple[Rows, Rows, Rows, Rows, Rows]:
+def decode_all_tables(packed: bytes, word_count: int, row_counts: tuple[int, ...]) -> Tables:
     """Return OutcomeRows.tables to a kernel. The counts come from parse_header."""
     ends = np.zeros(len(row_counts), np.int64)
     for index in range(len(ends)):
@@ -143,7 +165,9 @@ def decode_all_tables(
         content[ends[1] : ends[2]].view(OBJECT_ROW),
         content[ends[0] : ends[1]].view(HAZARD_ROW),
         content[ends[2] : ends[3]].view(POLE_ROW),
-        content[ends[3] :].view(TOKEN_ROW),
+        content[ends[3] : ends[4]].view(TOKEN_ROW),
+        content[ends[4] : ends[5]].view(IMPAIRMENT_ROW),
+        content[ends[5] :].view(RECTANGLE_ROW),
     )
 
 
@@ -167,5 +191,5 @@ def decode_results_and_hazards(packed: bytes) -> list[Rows]:
 def decode_rows(packed: bytes) -> OutcomeRows:
     """Invert encode_rows."""
     model_hash, phase_ns, tables = _decode_tables(packed, len(_STORED_DTYPES))
-    results, hazards, objects, poles, tokens = tables
-    return OutcomeRows(model_hash, phase_ns, results, objects, hazards, poles, tokens)
+    results, hazards, objects, *others = tables
+    return OutcomeRows(model_hash, phase_ns, results, objects, hazards, *others)

@@ -4,8 +4,10 @@ from typing import Literal
 
 import msgspec
 
+from polefuse.results.coverage import WHOLE_AREA_M, Rectangle
 
-class DetectedObject(msgspec.Struct, frozen=True, gc=False):
+
+class DetectedObject(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """A road user. x is metres east and y metres north of the intersection's centre."""
 
     id: int
@@ -19,6 +21,8 @@ class DetectedObject(msgspec.Struct, frozen=True, gc=False):
     length_m: float
     width_m: float
     covariance_m2: tuple[float, float, float]  # of the position: xx, xy, yy
+    duplicate_of: int | None = None  # the ID of a listed object that may be the same road user
+    alternative_class: str | None = None  # that it may have instead, or whose road user it may hide
 
 
 class Hazard(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
@@ -40,6 +44,13 @@ class PoleTokens(msgspec.Struct, frozen=True, gc=False):
     rates: list[int]
 
 
+class ImpairedPole(msgspec.Struct, frozen=True, gc=False):
+    """A pole of the intersection that a result lacks or doubts."""
+
+    pole: int
+    reason: str
+
+
 class Result(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """The outcome of one frame at one intersection. An abstain does not mean an empty road."""
 
@@ -53,8 +64,17 @@ class Result(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     hazards: list[Hazard]
     tokens: list[PoleTokens]
     model_hash: str
-    # Whether a token or slot limit may have hidden objects; None if version 0.1 saved the result.
+    # Whether objects may be missing; None if version 0.1 saved the result.
     is_incomplete: bool | None = None
+    # Both are None in an abstain, and in a result that version 0.3 or earlier saved.
+    impaired_poles: list[ImpairedPole] | None = None
+    unobserved_area_m: list[Rectangle] | None = None  # west, south, east, north
+
+    def list_unobserved_rectangles(self) -> list[Rectangle]:
+        """Return where objects may be missing, also for an abstain or an older result."""
+        if self.unobserved_area_m is not None:
+            return self.unobserved_area_m
+        return [WHOLE_AREA_M] if self.status != "result" or self.is_incomplete else []
 
 
 _decoder = msgspec.json.Decoder(Result)

@@ -34,6 +34,8 @@ class HazardKind(IntEnum):
 
 
 UNKNOWN_EVIDENCE_AGE_MS: Final = -1
+NO_DUPLICATE: Final = -1
+NO_ALTERNATIVE_CLASS: Final = -1
 # The stored resolution of a position's covariance.
 SIGMA_STEP_CM: Final = 2
 CORRELATION_STEP_COUNT: Final = 16
@@ -53,6 +55,11 @@ class ObjectTable(NamedTuple):
     heading_rad: NDArray[np.float32]  # [object], anticlockwise from east
     size_m: NDArray[np.float32]  # [object, 2]: length, width
     position_covariance_m2: NDArray[np.float32]  # [object, 3]: xx, xy, yy
+    # [object], the ID of an object that may be the same road user, or NO_DUPLICATE. It is stored
+    # only if the same result lists that object.
+    duplicate_ids: NDArray[np.int64]
+    # [object], a class that it may have instead or may hide, or NO_ALTERNATIVE_CLASS.
+    alternative_class_indices: NDArray[np.int8]
 
 
 class HazardTable(NamedTuple):
@@ -79,6 +86,21 @@ class TokenTable(NamedTuple):
     rates: NDArray[np.uint16]  # [token], bytes
 
 
+class ImpairmentTable(NamedTuple):
+    """The own poles that each result lacks or doubts."""
+
+    offsets: NDArray[np.int64]  # [intersection + 1]
+    pole_ids: NDArray[np.int64]  # [impairment]
+    reasons: NDArray[np.uint8]  # [impairment], ImpairmentReason
+
+
+class AreaTable(NamedTuple):
+    """The part of each intersection in which its result may lack objects."""
+
+    offsets: NDArray[np.int64]  # [intersection + 1]
+    rectangles_m: NDArray[np.int16]  # [rectangle, 4]: west, south, east, north, from the centre
+
+
 class SectorOutcome(NamedTuple):
     """Every intersection's result or abstain. It does not name its frame."""
 
@@ -90,4 +112,7 @@ class SectorOutcome(NamedTuple):
     objects: ObjectTable
     hazards: HazardTable
     tokens: TokenTable
-    is_incomplete: NDArray[np.bool_]  # [intersection], a token or slot limit was reached
+    # [intersection], objects may be missing: in its unobserved rectangles, or anywhere without any.
+    is_incomplete: NDArray[np.bool_]
+    impairments: ImpairmentTable
+    unobserved: AreaTable

@@ -17,7 +17,9 @@ from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.results.tables import (
     UNKNOWN_EVIDENCE_AGE_MS,
     AbstainReason,
+    AreaTable,
     HazardTable,
+    ImpairmentTable,
     ObjectTable,
     SectorOutcome,
     TokenTable,
@@ -37,7 +39,7 @@ _MIN_CONVERGENCE_M: Final = 0.5
 _CONFIDENT_SCORE: Final = 0.5
 _UNCONFIRMED_SCORE: Final = 0.4
 _TYPICAL_RANGE_M: Final = 25.0  # of an object from its pole
-_Table = TypeVar("_Table", ObjectTable, HazardTable, TokenTable)
+_Table = TypeVar("_Table", ObjectTable, HazardTable, TokenTable, ImpairmentTable, AreaTable)
 
 
 def _has_same_centre(old: Intersection, new: Intersection) -> bool:
@@ -121,6 +123,8 @@ def select_intersections(outcome: SectorOutcome, intersection_ids: list[int]) ->
         hazards=_select_table(outcome.hazards, indices),
         tokens=_select_table(outcome.tokens, indices),
         is_incomplete=np.append(outcome.is_incomplete, False)[indices],
+        impairments=_select_table(outcome.impairments, indices),
+        unobserved=_select_table(outcome.unobserved, indices),
     )
 
 
@@ -138,7 +142,9 @@ def transfer_outcome(
     outcome = select_intersections(select_intersections(outcome, [*current]), ids)
     extended_rows = restored.layout.pole_intersection_rows[_find_absent_poles(restored, settings)]
     outcome.is_incomplete[extended_rows] = True
-    return outcome
+    area_rows = np.arange(len(ids))
+    area_rows[extended_rows] = len(ids)  # Without rectangles, the whole area is unobserved.
+    return outcome._replace(unobserved=_select_table(outcome.unobserved, area_rows))
 
 
 def transfer_plan(plan: Plan, old_pole_ids: list[int], new_pole_ids: list[int]) -> Plan:

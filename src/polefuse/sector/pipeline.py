@@ -21,6 +21,8 @@ from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.tables import (
     AbstainReason,
+    AreaTable,
+    ImpairmentTable,
     SectorOutcome,
     TokenTable,
 )
@@ -263,6 +265,7 @@ class SectorPipeline:
             self.views.find_new_images,
             self.fusion.find_unconfirmed,
         )
+        no_rows = np.zeros(layout.intersection_count + 1, np.int64)
         return SectorOutcome(
             model_hash=self._bundle.hash,
             phase_ns=layout.phase_ns,
@@ -273,6 +276,8 @@ class SectorPipeline:
             | fused.is_incomplete
             | is_resuming
             | self._range_coverage.is_uncovered,
+            impairments=ImpairmentTable(no_rows, np.zeros(0, np.int64), np.zeros(0, np.uint8)),
+            unobserved=AreaTable(no_rows, np.zeros((0, 4), np.int16)),
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(

@@ -8,6 +8,7 @@ from typing import Final
 
 from polefuse.results.chunks import CHUNK_HEADER_BYTES, CHUNK_TRAILER_BYTES
 from polefuse.results.rendering import render_events
+from polefuse.results.row_records import BASIC_ROW_STREAM_TYPE, OUTCOME_STREAM_TYPE
 from polefuse.results.row_stream import format_outcome_record, split_outcome
 
 # A subscriber with this much unsent data, beyond its socket buffer, skips frames.
@@ -26,16 +27,15 @@ class LiveSubscriber:
     """A connection whose response headers have been sent.
 
     intersections holds the IDs that it gets; None stands for all. is_chunked is false for HTTP/1.0.
-    With is_packed, a binary stream carries whole stored outcomes instead.
+    binary_type is the media type of a binary stream, or None for Server-Sent Events.
     """
 
     __slots__ = (
+        "binary_type",
         "chunk_key",
         "deferred",
         "intersections",
-        "is_binary",
         "is_chunked",
-        "is_packed",
         "next_frame",
         "transport",
     )
@@ -45,11 +45,10 @@ class LiveSubscriber:
         transport: asyncio.Transport,
         intersections: Sequence[int] | None,
         is_chunked: bool,
-        is_binary: bool,
-        is_packed: bool = False,
+        binary_type: str | None,
     ) -> None:
         self.transport, self.intersections = transport, intersections
-        self.is_chunked, self.is_binary, self.is_packed = is_chunked, is_binary, is_packed
+        self.is_chunked, self.binary_type = is_chunked, binary_type
         self.next_frame: int | None = None
         self.deferred = b""  # sent with the next write
         # The intersection whose chunk is the whole message, which then needs no copy.
@@ -86,7 +85,7 @@ class LiveSubscriber:
 
     def report_gap(self, frame: int) -> None:
         """Send the range of frames that this subscriber has missed before frame."""
-        if self.next_frame is not None and not self.is_binary:
+        if self.next_frame is not None and not self.binary_type:
             self.send_content(format_gap_event(self.next_frame, frame - 1))
 
 
@@ -95,7 +94,7 @@ class FrameMessages:
 
     def __init__(self, frame: int, outcome: bytes) -> None:
         self.frame, self._outcome = frame, outcome
-        self._chunks: list[dict[int, memoryview]] = [{}, {}]  # by is_binary and intersection ID
+        self._chunks: dict[str | None, dict[int, memoryview]] = {}  # by type and intersection ID
 
     def send_messages(self, subscribers: Iterable[LiveSubscriber], has_more: bool = False) -> int:
         """Write once to each of subscribers, and return how many were too slow to get it."""
@@ -110,10 +109,10 @@ class FrameMessages:
             if subscriber.next_frame != frame:
                 subscriber.report_gap(frame)
             subscriber.next_frame = next_frame
-            if subscriber.is_packed:
+            if (binary_type := subscriber.binary_type) == OUTCOME_STREAM_TYPE:
                 subscriber.send_content(format_outcome_record(frame, self._outcome), has_more)
                 continue
-            chunks = self._chunks[subscriber.is_binary] or self._render_chunks(subscriber.is_binary)
+            chunks = self._chunks.get(binary_type) or self._render_chunks(binary_type)
             if subscriber.chunk_key is None:
                 keys = filter(chunks.__contains__, subscriber.intersections or chunks)
                 contents = [chunks[key][CHUNK_HEADER_BYTES:-CHUNK_TRAILER_BYTES] for key in keys]
@@ -125,10 +124,11 @@ class FrameMessages:
                 transport.write(bytes(chunk) if unsent_bytes else chunk)
         return skipped_count
 
-    def _render_chunks(self, is_binary: bool) -> dict[int, memoryview]:
-        if is_binary:
-            buffer, ranges = split_outcome(self._outcome, self.frame)
+    def _render_chunks(self, binary_type: str | None) -> dict[int, memoryview]:
+        if binary_type:
+            is_basic = binary_type == BASIC_ROW_STREAM_TYPE
+            buffer, ranges = split_outcome(self._outcome, self.frame, is_basic)
         else:
             buffer, ranges = render_events(self._outcome, self.frame)
-        chunks = self._chunks[is_binary] = {key: buffer[start:end] for key, start, end in ranges}
+        chunks = self._chunks[binary_type] = {key: buffer[start:end] for key, start, end in ranges}
         return chunks

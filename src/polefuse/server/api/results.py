@@ -18,7 +18,7 @@ from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, REPLICA_COUNT
 from polefuse.replication.interface import Permit, ReadAnswer, ReadStatus
 from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.results.rendering import render_result, render_results
-from polefuse.results.row_records import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
+from polefuse.results.row_records import BASIC_ROW_STREAM_TYPE, OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
 from polefuse.results.row_stream import format_outcome_record
 from polefuse.sector.centres import find_centre_period
 from polefuse.sector.settings import decode_settings
@@ -323,7 +323,8 @@ class ResultEndpoints:
         """
         current_ids = ids or driver.intersection_ids
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)
-        offered = [OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE] if may_pack else [ROW_STREAM_TYPE]
+        # A subscriber that asks for basic rows cannot decode the current stored outcomes.
+        offered = [BASIC_ROW_STREAM_TYPE, *[OUTCOME_STREAM_TYPE] * may_pack, ROW_STREAM_TYPE]
         media_type = _select_binary_type(request, offered)
         if media_type:
             response.content_type = media_type
@@ -335,9 +336,7 @@ class ResultEndpoints:
             socket.SOL_SOCKET, socket.SO_SNDBUF, _LIVE_SEND_BUFFER_BYTES * len(current_ids)
         )
         is_chunked = request.version >= HttpVersion11
-        subscriber = LiveSubscriber(
-            transport, ids, is_chunked, bool(media_type), media_type == OUTCOME_STREAM_TYPE
-        )
+        subscriber = LiveSubscriber(transport, ids, is_chunked, media_type)
         driver.feed.add_subscriber(subscriber, current_ids, self.throttle.acquire_slice)
         try:
             # The feed writes to the transport; aiohttp cancels this handler when that closes.

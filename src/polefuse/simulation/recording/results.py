@@ -58,7 +58,7 @@ class RereadRecorder:
 
 
 class DeliveryRecorder:
-    """Fills the tables `deliveries`, `objects` and `hazards`."""
+    """Fills the tables `deliveries`, and those that hold the contents of results."""
 
     def __init__(self, context: SectorContext, records: RecordBuffer) -> None:
         self._frames = context.recorded_frames
@@ -70,7 +70,10 @@ class DeliveryRecorder:
         self._deliveries = RowBatcher(
             records, "deliveries", f"received_ns {' '.join(_Description._fields)}"
         )
-        self._objects = RowBatcher(records, "objects", " ".join(SCHEMAS["objects"].names))
+        self._objects, self._ambiguous_objects, self._incomplete_results = (
+            RowBatcher(records, name, " ".join(SCHEMAS[name].names))
+            for name in ("objects", "ambiguous_objects", "incomplete_results")
+        )
         self._hazards = RowBatcher(
             records,
             "hazards",
@@ -87,6 +90,8 @@ class DeliveryRecorder:
     def flush(self) -> None:
         for batcher in (self._deliveries, self._objects, self._hazards):
             batcher.flush()
+        self._ambiguous_objects.flush()
+        self._incomplete_results.flush()
 
     def _parse_copy(self, data: bytes) -> _Description:
         result = parse_result(data)
@@ -129,6 +134,15 @@ class DeliveryRecorder:
                 for item in result.objects
             ]
         )
+        self._ambiguous_objects.add_rows(
+            (intersection, frame, item.id, item.duplicate_of, item.alternative_class)
+            for item in result.objects
+            if item.duplicate_of is not None or item.alternative_class
+        )
+        if (poles := result.impaired_poles or []) or result.is_incomplete:
+            columns = [item.pole for item in poles], [item.reason for item in poles]
+            area_m = result.list_unobserved_rectangles()
+            self._incomplete_results.add_row(intersection, frame, *columns, area_m)
         if result.hazards:
             members = {item.id: (item.id, item.x_m, item.y_m) for item in result.objects}
             for hazard in result.hazards:
