@@ -68,6 +68,12 @@ _MAX_DIRECTION_EVIDENCE: Final = (3.0, 0.5)
 # Per frame and m/s. Objects mostly move forwards, but one camera's headings outweigh this.
 _FORWARD_EVIDENCE: Final = 0.02
 _MAX_FORWARD_SPEED_M_S: Final = 2.0
+# A detector can reverse a vehicle's heading for a whole track. No vehicle reverses faster than the
+# first speed, nor at the second one for _MAX_REVERSING_DISTANCE_M.
+_MAX_REVERSING_SPEEDS_M_S: Final = (3.0, 1.0)
+_MAX_REVERSING_DISTANCE_M: Final = 10.0
+# The direction_evidence of a vehicle that has driven forwards. Measured headings do not change it.
+_DRIVEN_DIRECTION_EVIDENCE: Final = 4.0
 # Without measured headings, a slower vehicle faces away from a point that trails it by this far.
 TRAILING_DISTANCE_M: Final = 3.0
 # A longer prediction may overshoot a stop, and would pull that point past the true position.
@@ -315,7 +321,25 @@ def _derive_heading(slot: Block, frame: int) -> tuple[Mask, Vector]:
 
 
 @internal_kernel
-def _update_direction(slot: Block, sums: Block, frame: int) -> None:
+def _apply_driving_direction(slot: Block, evidence: Vector, speed_m_s: Vector) -> Vector:
+    """Return evidence, unless the vehicle's motion has shown which end is its front.
+
+    speed_m_s is along the slot's axis. A seeded slot keeps the direction that was published.
+    """
+    magnitude = abs(slot.direction_evidence)
+    has_driven = magnitude >= _DRIVEN_DIRECTION_EVIDENCE
+    is_known = has_driven | (slot.seed_score > 0.5) & (magnitude > 1)
+    is_far = ~has_driven & (slot.travel_m > _MAX_REVERSING_DISTANCE_M)
+    limit_m_s = select_lanes(is_far, _MAX_REVERSING_SPEEDS_M_S[1], _MAX_REVERSING_SPEEDS_M_S[0])
+    variance = slot.covariance[ENTRY[VX, VX]] + slot.covariance[ENTRY[VY, VY]]
+    is_driving = (speed_m_s**2 > limit_m_s**2 + 4 * variance) & (slot.has_heading > 0)
+    driven = select_lanes(speed_m_s < 0, -_DRIVEN_DIRECTION_EVIDENCE, _DRIVEN_DIRECTION_EVIDENCE)
+    evidence = select_lanes(is_known, slot.direction_evidence, evidence)
+    return select_lanes(is_driving, driven, evidence)
+
+
+@internal_kernel
+def _update_direction(slot: Block, sums: Block, frame: int, parameters: Record) -> None:
     """Decide which way the object faces. Without measured headings, it faces where it moves."""
     state = slot.state
     slot.heading_frame = select_lanes(sums.heading_count > 0, frame, slot.heading_frame)
@@ -335,7 +359,10 @@ def _update_direction(slot: Block, sums: Block, frame: int) -> None:
     is_seen = has_heading & (slot.update_frame == frame)
     evidence += is_seen * _FORWARD_EVIDENCE * clip_magnitude(speed, _MAX_FORWARD_SPEED_M_S)
     limit = _interpolate(*_MAX_DIRECTION_EVIDENCE, slot.estimate.class_probabilities[PEDESTRIAN])
-    slot.direction_evidence = select_lanes(is_derived, 0.0, clip_magnitude(evidence, limit))
+    evidence = clip_magnitude(evidence, limit)
+    is_vehicle = (slot.estimate.class_index != PEDESTRIAN) & (parameters.reads_detections > 0)
+    evidence = select_lanes(is_vehicle, _apply_driving_direction(slot, evidence, speed), evidence)
+    slot.direction_evidence = select_lanes(is_derived, 0.0, evidence)
     sign = select_lanes(slot.direction_evidence < 0, -1.0, 1.0)
     slot.cosine, slot.sine = sign * cosine, sign * sine
 
@@ -357,4 +384,4 @@ def filter_motion(
     for entry in range(KINEMATIC_ENTRY_COUNT):
         slot.covariance[entry] = mixture[STATE_SIZE + entry]
     slot.heading_variance = abs(mixture[COVARIANCE[HEADING, HEADING]])
-    _update_direction(slot, sums, frame)
+    _update_direction(slot, sums, frame, parameters)

@@ -1,0 +1,45 @@
+"""A detector can report a vehicle's heading reversed for its whole track."""
+
+import math
+
+import numpy as np
+import pytest
+
+from polefuse.constants import CAR
+from tests.support.fusion.detection_site import Case
+from tests.support.fusion.detection_sweep import DisagreeingSite
+from tests.support.fusion.signal_traffic import STEP_S, RoadUser
+
+TIMES_S = STEP_S * np.arange(round(20 / STEP_S))
+
+
+def create_site(path_m, turn_rad):
+    """Return a site with one pole, whose car faces east and is reported turned by turn_rad."""
+
+    def turn_headings(_, detections):
+        return [item | {"heading_rad": item["heading_rad"] + turn_rad} for item in detections]
+
+    users = [RoadUser(CAR, 1, 0, list(path_m + 0j))]
+    return DisagreeingSite(Case(pole_count=1, fields=("heading",)), users, turn_headings)
+
+
+def assert_facing_east(outcomes):
+    headings_rad = np.concatenate([item.objects.heading_rad for item in outcomes])
+    assert len(headings_rad) == len(outcomes) and np.cos(headings_rad).min() > 0.9
+
+
+def test_car_that_drove_forwards_keeps_its_direction_at_rest_and_after_a_failover():
+    site = create_site(-10 - np.maximum(5 - TIMES_S, 0) ** 2, math.pi)
+    assert_facing_east(site.run_frames(100)[10:])
+    del site.replicas[site.owner_node]
+    assert_facing_east(site.run_frames(90)[5:])
+
+
+def test_creeping_car_faces_forwards_after_ten_metres():
+    assert_facing_east(create_site(2 * TIMES_S - 20, math.pi).run_frames(100)[60:])
+
+
+@pytest.mark.parametrize("forward_m_s", [0, 5])
+def test_car_that_reverses_slowly_keeps_its_reported_heading(forward_m_s):
+    speeds_m_s = np.interp(TIMES_S, [2, 4, 5, 6], [forward_m_s, 0, 0, -1.5])
+    assert_facing_east(create_site(STEP_S * speeds_m_s.cumsum(), 0).run_frames(110)[10:])
