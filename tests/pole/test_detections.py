@@ -1,6 +1,7 @@
 import dataclasses
 import json
 import subprocess
+import time
 
 import numpy as np
 import pytest
@@ -22,6 +23,10 @@ BUNDLE = load_bundle("detections")
 PERSON = {"x_m": 108.03, "y_m": -8.71, "score": np.float32(0.9), "class": "Pedestrian"}
 VEHICLE = {"x_m": -5, "y_m": 12, "score": 0.8, "class": "truck", "heading_rad": 2.0}
 VEHICLE |= {"radial_speed_m_s": -7, "length_m": 16, "width_m": 2.5}
+
+
+def encode_line(detections, **fields):
+    return json.dumps({"detections": detections} | fields).encode()
 
 
 @pytest.mark.parametrize(("rate", "tolerance"), [(BUNDLE.rates[-1], 0.01), (8, 0.2)])
@@ -60,20 +65,51 @@ def test_empty_road_missing_image_and_blindness_differ():
 
 
 @pytest.mark.parametrize(
-    "change", [{"x_m": np.nan}, {"score": 87}, {"class": "person"}, {"heading_rad": 270}, {"z": 1}]
+    "fields", [{}, {"latency_s": 0.1}, {"image_index": 1}, {"time_s": 1, "latency_s": 0.1}]
+)
+def test_line_without_one_image_time_is_refused_with_the_keys_that_it_needs(fields, caplog):
+    encoder = DetectionEncoder(BUNDLE, 0)
+    encoder.read_lines([encode_line([], **fields)] * 2)
+    assert encoder.encode_frame(0) is NoView.BLIND
+    assert "time_s" in caplog.text and "latency_s" in caplog.text
+
+
+def test_image_without_a_capture_time_is_refused():
+    with pytest.raises(InputError, match="capture_ns is None"):
+        DetectionEncoder(BUNDLE, 0).submit_image([], None)
+
+
+def test_declared_latency_dates_the_image_before_its_arrival():
+    encoder, start_ns = DetectionEncoder(BUNDLE, 0), time.time_ns()
+    encoder.read_lines([encode_line([], latency_s=0.25, image_index=7)])
+    assert start_ns <= encoder.encode_frame(0).capture_ns + 250_000_000 <= time.time_ns()
+
+
+@pytest.mark.parametrize("has_time", [False, True])
+def test_detector_that_hangs_on_an_empty_list_gives_no_new_image(has_time):
+    encoder, is_new = DetectionEncoder(BUNDLE, 0), []
+    for frame, image_index in enumerate([7, 8, 8, 8, 0]):
+        fields = {"time_s": frame / 10} if has_time else {"latency_s": 0.1}
+        encoder.read_lines([encode_line([], image_index=image_index, **fields)])
+        is_new.append(encoder.encode_frame(frame) is not NoView.NO_NEW_IMAGE)
+    assert is_new == [True, True, False, False, True]
+
+
+@pytest.mark.parametrize(
+    "change", [{"x_m": np.nan}, {"score": 87}, {"class": 3}, {"heading_rad": 270}, {"z": 1}]
 )
 def test_invalid_detection_is_named_and_makes_the_sensor_blind(change):
     encoder = DetectionEncoder(BUNDLE, 0)
-    encoder.submit_image([PERSON])
+    encoder.submit_image([PERSON], 0)
     encoder.encode_frame(0)
     with pytest.raises(InputError, match=next(iter(change))):
-        encoder.submit_image([PERSON | change])
+        encoder.submit_image([PERSON | change], 0)
     assert encoder.encode_frame(1) is NoView.BLIND
 
 
 def test_invalid_line_has_no_effect_and_a_sensor_with_only_such_lines_is_blind_meanwhile():
     encoder, invalid_line = DetectionEncoder(BUNDLE, 0), b'{"sensor": "radar", "detections": [{}]}'
-    encoder.submit_image([PERSON])
+    encoder.submit_image([PERSON], 0)
     encoder.encode_frame(0)
     encoder.read_lines([b'{"detections": [{}]}', invalid_line])
     assert encoder.encode_frame(1) is NoView.NO_NEW_IMAGE
@@ -86,7 +122,7 @@ def test_invalid_line_has_no_effect_and_a_sensor_with_only_such_lines_is_blind_m
 def test_excluded_sensor_is_no_evidence_of_an_empty_road():
     parameters = {"calibrations": [{"pole": 0, "sensor": "radar", "is_excluded": True}]}
     encoder = DetectionEncoder(dataclasses.replace(BUNDLE, sensor_parameters=parameters), 0)
-    encoder.submit_image([VEHICLE], sensor="radar")
+    encoder.submit_image([VEHICLE], 0, "radar")
     assert encoder.encode_frame(0) == {"radar": NoView.BLIND}
 
 
@@ -101,7 +137,7 @@ def test_sensor_of_a_fitted_bundle_is_blind_until_its_first_image():
 @pytest.mark.parametrize(("score", "expected"), [(0.8, True), (0.3, False)])
 def test_view_is_truncated_if_likely_objects_get_no_token(score, expected):
     encoder = DetectionEncoder(BUNDLE, 0)
-    encoder.submit_image([PERSON | {"score": score}] + [PERSON] * 64)
+    encoder.submit_image([PERSON | {"score": score}] + [PERSON] * 64, 0)
     view = encoder.encode_frame(0)
     assert view.is_truncated == expected and view.salience.min() > 0.85
 
@@ -112,12 +148,13 @@ def test_view_is_truncated_if_likely_objects_get_no_token(score, expected):
 )
 def test_any_line_gives_a_finite_view_or_none(name, value):
     encoder = DetectionEncoder(BUNDLE, 0)
-    encoder.read_lines([json.dumps({"detections": [VEHICLE | {name: value}]}).encode()])
+    encoder.read_lines([encode_line([VEHICLE | {name: value}], time_s=1)])
     view = encoder.encode_frame(0)
     assert view is NoView.BLIND or np.isfinite(view.tokens).all()
 
 
-def test_pole_command_uploads_the_detections_on_its_standard_input(tmp_path):
+@pytest.mark.parametrize("is_terminated", [True, False], ids=["sigterm", "end_of_input"])
+def test_pole_command_uploads_the_detections_on_its_standard_input(tmp_path, is_terminated):
     replica, path = MockReplica(0), tmp_path / "pole.toml"
     pole_file = PoleFile(
         pole=POLE,
@@ -131,13 +168,15 @@ def test_pole_command_uploads_the_detections_on_its_standard_input(tmp_path):
     )
     path.write_text(format_pole_file(pole_file))
     command = [*COMMAND, "pole", path, "--detections"]
-    with replica.socket, subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as process:
+    pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with replica.socket, subprocess.Popen(command, text=True, **pipes) as process:
         try:
             for index in range(100):
-                line = json.dumps({"detections": [VEHICLE | {"x_m": index / 10}]})
-                print(line, file=process.stdin, flush=True)
+                line = encode_line([VEHICLE | {"x_m": index / 10}], latency_s=0, image_index=index)
+                print(line.decode(), file=process.stdin, flush=True)
                 if (code := replica.receive_view_code("detections", 8)) < ViewState.NO_NEW_IMAGE:
                     break
         finally:
-            process.terminate()
-        assert code < ViewState.NO_NEW_IMAGE and process.wait(60) == 0
+            process.terminate() if is_terminated else process.stdin.close()
+        assert code < ViewState.NO_NEW_IMAGE and process.wait(60) == (0 if is_terminated else 1)
+        assert ("output on standard input has ended" in process.stderr.read()) != is_terminated

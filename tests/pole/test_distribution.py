@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import sys
+import time
 import tomllib
 from pathlib import Path
 
@@ -66,13 +67,13 @@ def test_installed_agent_uploads_detections(project, tmp_path):
         hello_period=5,
     )
     (tmp_path / "pole.toml").write_text(format_pole_file(pole_file))
-    line = json.dumps({"detections": []})
     arguments = [command, "pole", "pole.toml", "--detections"]
     options = {"cwd": tmp_path, "env": environment, "stdin": subprocess.PIPE, "text": True}
     with replica.socket, subprocess.Popen(arguments, **options) as process:
         replica.socket.settimeout(1)
         try:
             while process.poll() is None:
+                line = json.dumps({"time_s": time.time(), "detections": []})
                 print(line, file=process.stdin, flush=True)
                 with contextlib.suppress(TimeoutError):
                     if replica.receive_view_code("detections", 8) < ViewState.NO_NEW_IMAGE:

@@ -82,6 +82,8 @@ def test_pedestrian_of_a_delayed_camera_is_not_withheld(delay_s):
         {"sensor": "camera", "detections": {"x_m": 5, "y_m": 1}},
         {"sensor": "camera", "time_s": 1.8e9, "detections": {"17": {"position": [20, 3]}}},
         {"sensor": "camera", "time_s": 1.8e9, "detections": {"range_m": [20], "labels": ["car"]}},
+        {"sensor": "camera", "time_s": 1.8e9, "detections": {"17": {"range_m": 20.5}}},
+        {"sensor": "camera", "detections": []},
         {"detections": 1, "boxes": [{"x_m": 5, "y_m": 1}]},
     ],
 )
@@ -108,6 +110,10 @@ def test_sensor_whose_lines_are_all_invalid_is_blind(line):
         {"fps": 10, "detections": 3},
         {"sensor": "imx490", "mount": {"x_m": 0, "y_m": 1}, "thresholds": {"score": 0.5}},
         {"sensor": "imx490", "time_s": 1.8e9, "statistics": {"resolution": [1920, 1080]}},
+        {"sensor": "imx490", "fps": 10, "detections": {"total": 1, "by_class": {"car": 1}}},
+        {"sensor": "imx490", "time_s": 1.8e9, "detections": {"by_class": {"car": 1}}},
+        {"sensor": "imx490", "detections": {"count": 1, "car": {"mean_score": 0.8}}},
+        {"sensor": "imx490", "statistics": {"objects": {"count": 0, "mean_score": None}}},
     ],
 )
 def test_line_that_is_no_image_adds_no_sensor(line):

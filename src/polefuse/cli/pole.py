@@ -36,17 +36,23 @@ def load_encoder(reference: str) -> Encoder:
     return cast(Encoder, value)
 
 
-def _start_detection_encoder(path: Path, bundle: str | None) -> Encoder:
-    pole_file = load_pole_file(path)
+def _run_on_standard_input(path: Path, bundle: str | None) -> None:
+    """Run the agent until the detector's output ends, which is an error."""
+    pole_file, stop_event = load_pole_file(path), threading.Event()
     encoder = DetectionEncoder(load_pole_bundle(path, pole_file, bundle), pole_file.pole)
 
     def read_standard_input() -> None:
         # A thread that is blocked on sys.stdin itself would abort the interpreter's exit.
-        with open(sys.stdin.fileno(), "rb", closefd=False) as lines:
-            encoder.read_lines(lines)
+        try:
+            with open(sys.stdin.fileno(), "rb", closefd=False) as lines:
+                encoder.read_lines(lines)
+        finally:
+            stop_event.set()
 
     threading.Thread(target=read_standard_input, daemon=True).start()
-    return encoder
+    run_pole(path, encoder, bundle=bundle, stop_event=stop_event)
+    print("error: the detector's output on standard input has ended", file=sys.stderr)
+    raise typer.Exit(1)
 
 
 def run_command(
@@ -64,7 +70,7 @@ def run_command(
         typer.Option(
             "--detections",
             help="Instead of --encoder, read a detector's object lists from standard input, as "
-            "one line of JSON per image.",
+            "one line of JSON per image. The agent exits with status 1 when that input ends.",
         ),
     ] = False,
     bundle: Annotated[
@@ -79,11 +85,9 @@ def run_command(
     load_pole_file(pole_file)  # reports a bad path before an encoder loads its weights
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        source = (
-            _start_detection_encoder(pole_file, bundle)
-            if encoder is None
-            else load_encoder(encoder)
-        )
-        run_pole(pole_file, source, bundle=bundle)
+        if encoder is None:
+            _run_on_standard_input(pole_file, bundle)
+        else:
+            run_pole(pole_file, load_encoder(encoder), bundle=bundle)
     except KeyboardInterrupt:
         raise typer.Exit from None

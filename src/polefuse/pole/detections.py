@@ -7,16 +7,14 @@ import math
 import threading
 import time
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Annotated, Any, Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
 import numpy as np
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.codec.detection_tokens import (
-    DETECTION_DTYPE,
     DETECTION_TOKEN_WIDTH,
-    OPTIONAL_FIELD_LIMITS,
     Detections,
     build_detection_tokens,
 )
@@ -26,8 +24,9 @@ from polefuse.codec.sensor_calibration import (
     read_sensor_settings,
     select_detections,
 )
-from polefuse.constants import BUS, CLASS_NAMES, SECOND_NS, TOKENS_PER_POLE
+from polefuse.constants import BUS, SECOND_NS, TOKENS_PER_POLE
 from polefuse.errors import InputError
+from polefuse.pole.detection_lines import Line, convert_boxes, resembles_image
 from polefuse.pole.encoder import (
     DEFAULT_SENSOR,
     MAX_SENSORS_PER_POLE,
@@ -36,14 +35,10 @@ from polefuse.pole.encoder import (
     NoView,
     SensorOutput,
 )
+from polefuse.pole.labels import UNKNOWN_LABEL_WARNING, Role, get_label, select_road_users
 from polefuse.wire.long_range import MAX_LONG_RANGE_M
 
 _LOG_INTERVAL_S: Final = 10.0
-_LOG_RECORD_KEYS: Final = {"level", "levelname", "severity", "message", "msg"}
-_POSITION_KEYS: Final = {"x_m", "y_m", "x", "y"}
-_LABEL_KEYS: Final = {"score", "class"}
-_DETECTION_KEYS: Final = _POSITION_KEYS | _LABEL_KEYS
-_OBJECT_LIST_KEYS: Final = {"detections", "objects"}
 _INVALID_SENSOR_FRAMES: Final = 10
 _MIN_BODY_RADII_M: Final = (0.8, 0.2)  # of a motor vehicle, and of any other road user
 
@@ -56,44 +51,7 @@ class SensorImage(NamedTuple):
     sensor: str
     capture_ns: int
     detections: Detections
-
-
-class _Detection(msgspec.Struct, forbid_unknown_fields=True):
-    x_m: float
-    y_m: float
-    score: Annotated[float, msgspec.Meta(ge=0, le=1)]
-    class_name: str = msgspec.field(name="class")
-    heading_rad: float | None = None
-    radial_speed_m_s: float | None = None
-    length_m: float | None = None
-    width_m: float | None = None
-
-
-class _Line(msgspec.Struct, forbid_unknown_fields=True):
-    detections: list[dict[str, Any]] | None  # None: the sensor cannot see
-    time_s: Annotated[float, msgspec.Meta(ge=0, le=1e10)] | None = None
-    sensor: str = DEFAULT_SENSOR
-
-
-def _convert_detections(items: Sequence[Mapping[str, Any]]) -> Detections:
-    try:
-        parsed = msgspec.convert(msgspec.to_builtins(items, enc_hook=float), list[_Detection])
-    except (msgspec.ValidationError, TypeError, ValueError) as error:
-        raise InputError(f"detections: {error}") from None
-    detections: Detections = np.zeros(len(parsed), DETECTION_DTYPE)
-    for detection, item in zip(detections, parsed, strict=True):
-        if (class_name := item.class_name.lower()) not in CLASS_NAMES:
-            raise InputError(f"class is {class_name!r:.60}, expected {', '.join(CLASS_NAMES)}")
-        if not math.isfinite(item.x_m + item.y_m):
-            raise InputError(f"x_m and y_m are {item.x_m} and {item.y_m}, expected finite numbers")
-        detection["position_m"], detection["score"] = complex(item.x_m, item.y_m), item.score
-        detection["class_index"] = CLASS_NAMES.index(class_name)
-        for name, (lower, upper) in OPTIONAL_FIELD_LIMITS.items():
-            value = getattr(item, name)
-            detection[name] = math.nan if value is None else value
-            if detection[name] < lower or detection[name] > upper:
-                raise InputError(f"{name} is {value:g}, expected {lower:.4g} to {upper:.4g}")
-    return detections
+    has_unknown_label: bool = False  # of a likely box, which may be a road user
 
 
 def calibrate_image(settings: SensorSettings, pole: int, image: SensorImage) -> SensorImage:
@@ -102,7 +60,8 @@ def calibrate_image(settings: SensorSettings, pole: int, image: SensorImage) -> 
     is_near = np.abs(image.detections["position_m"]) <= MAX_LONG_RANGE_M
     detections = image.detections[is_near & (not calibration.is_excluded)]
     capture_ns = image.capture_ns - round(max(calibration.latency_s, 0) * SECOND_NS)
-    return SensorImage(image.sensor, capture_ns, calibrate_detections(calibration, detections))
+    detections = calibrate_detections(calibration, detections)
+    return image._replace(capture_ns=capture_ns, detections=detections)
 
 
 def encode_images(
@@ -135,7 +94,7 @@ def _encode_image(
         np.zeros(TOKENS_PER_POLE, np.float32),
         np.zeros((TOKENS_PER_POLE, 2), np.float32),
         image.capture_ns,
-        is_truncated,
+        is_truncated or image.has_unknown_label,
     )
     positions_m = detections["position_m"]
     view.tokens[: len(detections)] = build_detection_tokens(detections, object_log_odds)
@@ -148,54 +107,6 @@ def _normalize_name(sensor: str) -> str:
     return sensor.strip().lower() or DEFAULT_SENSOR
 
 
-def _has_objects(value: object) -> bool:
-    """Return whether a JSON value holds a detection or a list of records, at any depth."""
-    if isinstance(value, dict):
-        return bool(value.keys() & _DETECTION_KEYS) or any(map(_has_objects, value.values()))
-    return isinstance(value, list) and all(isinstance(item, dict | list) for item in value)
-
-
-def _has_labelled_position(value: object) -> bool:
-    """Return whether a JSON value holds a record with a position and a score or class."""
-    if not isinstance(value, dict):
-        return isinstance(value, list) and any(map(_has_labelled_position, value))
-    is_detection = value.keys() & _POSITION_KEYS and value.keys() & _LABEL_KEYS
-    return bool(is_detection) or any(map(_has_labelled_position, value.values()))
-
-
-def _is_count(value: object) -> bool:
-    """Return whether a JSON value is a number, or a map of numbers that is no detection."""
-    if isinstance(value, dict) and value and not _has_objects(value):
-        return all(isinstance(item, int | float) for item in value.values())
-    return isinstance(value, int | float)
-
-
-def _has_object_list(fields: Mapping[str, Any], keys: Iterable[str]) -> bool:
-    """Return whether fields has one of keys, with a value other than a count or a map of counts."""
-    return any(not _is_count(fields[key]) for key in keys if key in fields)
-
-
-def _is_image(fields: Mapping[str, Any]) -> bool:
-    """Return whether an invalid line is meant as an image, unlike a log record naming a sensor."""
-    if fields.keys() & _LOG_RECORD_KEYS:
-        return isinstance(fields.get("detections"), list)
-    if _has_object_list(fields, ["detections"]):
-        return True
-    if not fields.keys() & {"sensor", "detections"}:
-        return False
-    if "time_s" in fields:
-        # A null stands for the object list only under such a key, or as the only other field.
-        keys = fields.keys() - {"sensor", "time_s"}
-        list_keys = keys if len(keys) == 1 else keys & _OBJECT_LIST_KEYS
-        return any(fields[key] is None for key in list_keys) or _has_objects(fields)
-    return _has_labelled_position(fields) or any(
-        _has_object_list(value, _OBJECT_LIST_KEYS)
-        if isinstance(value, dict)
-        else _has_objects(value)
-        for value in fields.values()
-    )
-
-
 class DetectionEncoder:
     """An Encoder for the images that other threads submit. pole is the pole's ID in the site."""
 
@@ -205,6 +116,8 @@ class DetectionEncoder:
         # Whether it has had several invalid images, and for how many more frames they count.
         self._invalid_sensors: dict[str, tuple[bool, int]] = {}
         self._stamping_sensors: set[str] = set()  # their lines have stated a time
+        self._image_indices: dict[str, int | None] = {}  # of each sensor's newest image
+        self._log_times_s: dict[str, float] = {}  # by message format
         self._fitted_sensors: dict[str, NoView] = {}  # their output before their first image
         self.set_bundle(bundle)
 
@@ -220,32 +133,28 @@ class DetectionEncoder:
     def submit_image(
         self,
         detections: Sequence[Mapping[str, Any]] | None,
-        capture_ns: int | None = None,
+        capture_ns: int,
         sensor: str = DEFAULT_SENSOR,
     ) -> None:
         """Replace the newest image of sensor. None, or an InputError, means that it cannot see.
 
-        A detection's keys are the columns of a recording. capture_ns defaults to time.time_ns().
+        A detection's keys are the columns of a recording. capture_ns is the Unix time at which the
+        sensor took the image, on the clock of time.time_ns().
         """
         try:
             self._store_image(detections, capture_ns, sensor)
         except InputError:
-            self._store_image(None, None, sensor)
+            self._store_image(None, capture_ns, sensor)
             raise
 
     def read_lines(self, lines: Iterable[bytes]) -> None:
         """Submit one image per line of JSON. An invalid line is logged and skipped."""
-        next_log_s = -math.inf
         for number, text in enumerate(lines, start=1):
             try:
                 if text.strip():
-                    line = self._decode_line(text)
-                    capture_ns = None if line.time_s is None else round(line.time_s * SECOND_NS)
-                    self._store_image(line.detections, capture_ns, line.sensor, is_line=True)
+                    self._store_line(self._decode_line(text))
             except (InputError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-                if time.monotonic() >= next_log_s:
-                    next_log_s = time.monotonic() + _LOG_INTERVAL_S
-                    logger.warning("line %d of the detections is skipped: %s", number, error)
+                self._log_warning("line %d of the detections is skipped: %s", number, error)
 
     def encode_frame(self, frame: int) -> EncoderOutput:
         """Return, by sensor, the newest image that was submitted since the previous call.
@@ -272,41 +181,67 @@ class DetectionEncoder:
             return outputs.get(DEFAULT_SENSOR, NoView.BLIND)
         return outputs
 
-    def _decode_line(self, text: bytes) -> _Line:
+    def _decode_line(self, text: bytes) -> Line:
         """Decode text. An invalid line counts as an image of its sensor, if it identifies one."""
         try:
-            return msgspec.json.decode(text, type=_Line)
+            return msgspec.json.decode(text, type=Line)
         except msgspec.DecodeError:
             with contextlib.suppress(ValueError):
                 fields = json.loads(text)
-                if isinstance(fields, dict) and _is_image(fields):
+                if isinstance(fields, dict) and resembles_image(fields):
                     self._record_invalid_image(_normalize_name(str(fields.get("sensor") or "")))
             raise
+
+    def _log_warning(self, message: str, *arguments: object) -> None:
+        if time.monotonic() >= self._log_times_s.get(message, -math.inf):
+            self._log_times_s[message] = time.monotonic() + _LOG_INTERVAL_S
+            logger.warning(message, *arguments)
+
+    def _store_line(self, line: Line) -> None:
+        sensor = _normalize_name(line.sensor)
+        index = None if line.detections is None else line.image_index
+        if index is None or index != self._image_indices.get(sensor):
+            is_stamped = line.time_s is not None
+            self._store_image(line.detections, line.compute_capture_ns(), sensor, is_stamped)
+            if sensor in self._inputs:
+                self._image_indices[sensor] = index
+
+    def _build_image(
+        self, detections: Sequence[Mapping[str, Any]], capture_ns: int, sensor: str
+    ) -> SensorImage:
+        if capture_ns is None:
+            raise InputError("capture_ns is None, expected the Unix time of the image's capture")
+        boxes, names = convert_boxes(detections)
+        labels = list(map(get_label, names))
+        for name, label in zip(names, labels, strict=True):
+            if label.role is Role.UNKNOWN:
+                self._log_warning(UNKNOWN_LABEL_WARNING, f"sensor {sensor!r:.60}", name)
+        return SensorImage(sensor, capture_ns, *select_road_users(boxes, labels))
 
     def _store_image(
         self,
         detections: Sequence[Mapping[str, Any]] | None,
-        capture_ns: int | None,
+        capture_ns: int,
         sensor: str,
-        is_line: bool = False,
+        is_stamped: bool = False,
     ) -> None:
-        """An invalid image raises InputError, and leaves the previous one valid."""
+        """An invalid image raises InputError, and leaves the previous one valid.
+
+        is_stamped says that capture_ns may come from the sensor's own clock.
+        """
         sensor = _normalize_name(sensor)
         item: SensorImage | NoView = NoView.BLIND
         if detections is not None:
             try:
-                converted = _convert_detections(detections)
+                item = self._build_image(detections, capture_ns, sensor)
             except InputError:
                 self._record_invalid_image(sensor)
                 raise
-            item = SensorImage(
-                sensor, time.time_ns() if capture_ns is None else capture_ns, converted
-            )
         with self._lock:
             # One name beyond the limit makes the agent report it.
             if sensor in self._inputs or len(self._inputs) <= MAX_SENSORS_PER_POLE:
                 self._inputs[sensor] = item
-                if is_line and capture_ns is not None:
+                if is_stamped:
                     self._stamping_sensors.add(sensor)
 
     def _record_invalid_image(self, sensor: str) -> None:

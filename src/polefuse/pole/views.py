@@ -32,7 +32,7 @@ _FAULT_CAUSES: Final = {
     ViewState.FROZEN: f"the encoder has had no new image for more than {_LIMIT_MS} ms",
     ViewState.OUTDATED: f"no view is newer than {_LIMIT_MS} ms: encode_frame is too slow, "
     "or its capture_ns is too old",
-    ViewState.BLIND: "the encoder returns NoView.BLIND",
+    ViewState.BLIND: "it has no valid image yet, or reports that it is blind (NoView.BLIND)",
     ViewState.MEANINGLESS: "the bundle cannot read the tokens; was it fitted to them?",
 }
 

@@ -40,7 +40,8 @@ def test_spreadsheet_csv_and_parquet_give_the_same_images(directory):
     [
         ("detections", {"score": 87}, "line 2: score = '87'"),
         ("detections", {"pole": 7}, "poles.csv does not list this pole"),
-        ("detections", {"class": "person"}, "class = 'person'"),
+        ("detections", {"class": "2"}, "class = '2': no row has a known class"),
+        ("detections", {"class": ""}, "class = ''"),
         ("detections", {"y_m": ""}, "y_m = ''"),
         ("detections", {"time_s": 1.8e9}, "time_s = '1800000000.0'"),
         ("detections", {"heading_rad": 270}, "heading_rad = '270'"),

@@ -47,6 +47,6 @@ def count_errors_of_adjacent_pedestrians(delay_s, arrival_s=0.17):
 
 def encode_beside_radar(line):
     encoder = DetectionEncoder(get_bundle("detections"), 0)
-    lines = 2 * [line, {"sensor": "radar", "detections": []}]
+    lines = 2 * [line, {"sensor": "radar", "time_s": 1.8e9, "detections": []}]
     encoder.read_lines(json.dumps(item).encode() for item in lines)
     return encoder.encode_frame(0)

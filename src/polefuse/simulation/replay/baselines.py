@@ -50,7 +50,7 @@ def project_detections(
         images = group_images_by_step(recording.images[pole])
         for step, batch in zip(steps, batches, strict=True):
             for index, image in enumerate(images.get(step, ())):
-                _, capture_ns, detections = calibrate_image(settings, pole, image)
+                _, capture_ns, detections, _ = calibrate_image(settings, pole, image)
                 points: RecordArray = np.zeros(len(detections), POINT_DTYPE)
                 offsets_m = detections["position_m"] * rotation
                 points["position_m"] = complex(x_m, y_m) + offsets_m

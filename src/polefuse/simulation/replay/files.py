@@ -1,6 +1,7 @@
 """Reads and validates a recording's files. docs/operating/recordings.md lists their columns."""
 
 import functools
+import logging
 import math
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -13,11 +14,12 @@ from numpy.typing import NDArray
 
 from polefuse.codec.detection_tokens import DETECTION_DTYPE, OPTIONAL_FIELD_LIMITS, Detections
 from polefuse.config.csv_table import CsvTable, normalize_column_name, read_csv_table
-from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MAX_POLES_PER_INTERSECTION, SECOND_NS
+from polefuse.constants import FRAME_PERIOD_NS, MAX_POLES_PER_INTERSECTION, SECOND_NS
 from polefuse.errors import InputError
 from polefuse.evaluation.areas import Areas, group_areas
 from polefuse.pole.detections import SensorImage
 from polefuse.pole.encoder import DEFAULT_SENSOR, MAX_SENSORS_PER_POLE
+from polefuse.pole.labels import UNKNOWN_LABEL_WARNING, Label, Role, get_label, select_road_users
 from polefuse.simulation.scenario import MAX_DURATION_S, SiteSettings
 from polefuse.simulation.world.objects import RecordArray
 from polefuse.simulation.world.trajectories import (
@@ -29,12 +31,15 @@ from polefuse.simulation.world.trajectories import (
 MAX_POLE_ID: Final = 999_999
 MAX_DETECTION_ROWS: Final = 10_000_000
 _MAX_COORDINATE_M: Final = 1000
+_MAX_WARNING_COUNT: Final = 10
 # Positions are relative to the centre of the intersection.
 POLE_DTYPE: Final = np.dtype(
     [("pole", "i8"), ("intersection", "i8"), ("x_m", "f8"), ("y_m", "f8"), ("heading_rad", "f8")]
 )
 _DETECTION_COLUMNS: Final = ("time_s", "pole", "x_m", "y_m", "score", "class")
 _OPTIONAL_DETECTION_COLUMNS: Final = ("sensor", *OPTIONAL_FIELD_LIMITS)
+
+logger = logging.getLogger(__name__)
 
 
 class Recording(NamedTuple):
@@ -114,12 +119,24 @@ def _parse_detections(table: CsvTable) -> Detections:
     detections: Detections = np.zeros(table.row_count, DETECTION_DTYPE)
     detections["position_m"] = table.parse_floats("x_m") + 1j * table.parse_floats("y_m")
     detections["score"] = table.parse_floats("score", 0, 1)
-    detections["class_index"] = table.parse_choices("class", CLASS_NAMES)
     for name, limits in OPTIONAL_FIELD_LIMITS.items():
         detections[name] = math.nan
         if (is_filled := table.mark_filled_rows(name)).any():
             detections[name][is_filled] = table.select_rows(is_filled).parse_floats(name, *limits)
     return detections
+
+
+def _parse_labels(table: CsvTable) -> list[Label]:
+    indices, names = table.parse_identifiers("class"), table.get_texts("class")
+    first_rows = np.unique(indices, return_index=True)[1].tolist()
+    labels = [get_label(names[row]) for row in first_rows]
+    unknown_rows = [row for row in first_rows if labels[indices[row]].role is Role.UNKNOWN]
+    if unknown_rows and len(unknown_rows) == len(labels):
+        problem = "no row has a known class; expected names such as car, bicycle or pedestrian"
+        raise table.build_error(unknown_rows[0], "class", problem)
+    for row in unknown_rows[:_MAX_WARNING_COUNT]:
+        logger.warning(UNKNOWN_LABEL_WARNING, table.path, names[row])
+    return [labels[index] for index in indices.tolist()]
 
 
 def _number_sensors(table: CsvTable) -> tuple[list[str], NDArray[np.int64]]:
@@ -139,16 +156,18 @@ def _read_images(directory: Path, pole_ids: NDArray[np.int64]) -> dict[int, list
     table.check_rows(np.isin(poles, pole_ids), "pole", "poles.csv does not list this pole")
     names, sensors = _number_sensors(table)
     has_position = table.mark_filled_rows("x_m") | table.mark_filled_rows("y_m")
-    detections = _parse_detections(table.select_rows(has_position))
+    box_table = table.select_rows(has_position)
+    detections, labels = _parse_detections(box_table), _parse_labels(box_table)
     keys, indices = np.unique(
         np.column_stack([poles, times_ns, sensors]), axis=0, return_inverse=True
     )
     indices = indices[has_position]
     order = np.lexsort((detections["position_m"], -detections["score"], indices))
-    groups = np.split(detections[order], np.searchsorted(indices[order], np.arange(1, len(keys))))
+    groups = np.split(order, np.searchsorted(indices[order], np.arange(1, len(keys))))
     images: dict[int, list[SensorImage]] = {pole: [] for pole in pole_ids.tolist()}
-    for (pole, time_ns, sensor), group in zip(keys.tolist(), groups, strict=True):
-        images[pole].append(SensorImage(names[sensor], time_ns, group))
+    for (pole, time_ns, sensor), rows in zip(keys.tolist(), groups, strict=True):
+        users = select_road_users(detections[rows], [labels[row] for row in rows.tolist()])
+        images[pole].append(SensorImage(names[sensor], time_ns, *users))
     for pole, own_images in images.items():
         if (count := len({image.sensor for image in own_images})) > MAX_SENSORS_PER_POLE:
             raise InputError(

@@ -1,0 +1,146 @@
+"""Turns a detector's labelled boxes into road users of the five published classes.
+
+The labels are those of COCO, KITTI and nuScenes. Live input and recordings both pass through here.
+"""
+
+import functools
+import math
+from collections.abc import Sequence
+from enum import Enum, auto
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.codec.detection_tokens import CLASS_SIZES_M, Detections
+from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN, TRUCK
+
+UNKNOWN_LABEL_WARNING: Final = (
+    "%s: class %.60r is unknown. Its boxes are dropped, and from a score of 0.5 they make the "
+    "results incomplete; rename it to a road user's class, or to 'other'"
+)
+_LIKELY_SCORE: Final = 0.5
+_MOTORCYCLE_SIZE_M: Final = (2.1, 0.8)
+# A pedestrian's centre cannot be nearer than this to that of a two-wheeler.
+_TWO_WHEELER_RADIUS_M: Final = 0.5
+# A rider's box ends above the ground, so a camera projects it beyond the two-wheeler. The limits
+# are across the line of sight, and along it as a share of the range.
+_MAX_RIDER_OFFSET_M: Final = 0.7
+_MAX_RIDER_RANGE_SHARE: Final = 0.08
+# A vehicle box with a score this far below a pedestrian's may itself be the false one.
+_MAX_SCORE_DEFICIT: Final = 0.2
+
+
+class Role(Enum):
+    """What a label says beyond its class."""
+
+    ROAD_USER = auto()
+    PERSON = auto()  # who may be riding a two-wheeler that has its own box
+    BICYCLE = auto()  # with or without its rider, like the next
+    MOTORCYCLE = auto()
+    IRRELEVANT = auto()
+    UNKNOWN = auto()  # it may be a road user
+
+
+class Label(NamedTuple):
+    """The meaning of a detector's class name. class_index is undefined without a road user."""
+
+    role: Role
+    class_index: int = 0
+
+
+_NAMES: Final = {
+    Label(Role.ROAD_USER, CAR): "car van vehicle.car vehicle.emergency.police",
+    Label(Role.MOTORCYCLE, CAR): "motorcycle motorbike vehicle.motorcycle",
+    Label(Role.ROAD_USER, TRUCK): """truck trailer construction_vehicle vehicle.truck
+        vehicle.trailer vehicle.construction vehicle.emergency.ambulance""",
+    Label(Role.ROAD_USER, BUS): "bus tram train vehicle.bus.bendy vehicle.bus.rigid",
+    Label(Role.ROAD_USER, CYCLIST): "cyclist vehicle.bicycle",
+    Label(Role.BICYCLE, CYCLIST): "bicycle",
+    Label(Role.PERSON, PEDESTRIAN): "person",
+    Label(Role.ROAD_USER, PEDESTRIAN): """pedestrian person_sitting human.pedestrian.adult
+        human.pedestrian.child human.pedestrian.construction_worker human.pedestrian.police_officer
+        human.pedestrian.wheelchair human.pedestrian.stroller human.pedestrian.personal_mobility""",
+    Label(Role.IRRELEVANT): """
+        misc dontcare barrier traffic_cone animal movable_object.barrier movable_object.debris
+        movable_object.pushable_pullable movable_object.trafficcone static_object.bicycle_rack
+        airplane boat traffic_light fire_hydrant stop_sign parking_meter bench bird cat dog horse
+        sheep cow elephant bear zebra giraffe backpack umbrella handbag tie suitcase frisbee skis
+        snowboard sports_ball kite baseball_bat baseball_glove skateboard surfboard tennis_racket
+        bottle wine_glass cup fork knife spoon bowl banana apple sandwich orange broccoli carrot
+        hot_dog pizza donut cake chair couch potted_plant bed dining_table toilet tv laptop mouse
+        remote keyboard cell_phone microwave oven toaster sink refrigerator book clock vase scissors
+        teddy_bear hair_drier toothbrush aeroplane sofa tvmonitor background unknown other""",
+}
+
+
+def _normalize_name(name: str) -> str:
+    return "".join(filter(str.isalnum, name.lower()))
+
+
+_LABELS: Final = {
+    _normalize_name(name): label for label, names in _NAMES.items() for name in names.split()
+}
+
+
+@functools.lru_cache(256)
+def get_label(name: str) -> Label:
+    """Return the meaning of a class name, ignoring its case, spaces and punctuation."""
+    return _LABELS.get(_normalize_name(name), Label(Role.UNKNOWN))
+
+
+def _mark_role(labels: Sequence[Label], *roles: Role) -> NDArray[np.bool_]:
+    return np.array([label.role in roles for label in labels], np.bool_)
+
+
+def _mark_covered(pedestrians: Detections, vehicles: Detections) -> NDArray[np.bool_]:
+    """Return whether each pedestrian's centre lies on the body of a motor vehicle or a cyclist."""
+    typical_m = CLASS_SIZES_M[:, vehicles["class_index"]]
+    sizes_m = np.array([vehicles["length_m"], vehicles["width_m"]])
+    lengths_m, widths_m = np.where(np.isnan(sizes_m), typical_m, sizes_m)
+    offsets_m = pedestrians["position_m"][:, None] - vehicles["position_m"]
+    # Without a heading, only the box's inscribed circle is known to be covered.
+    is_covered = np.abs(offsets_m) < np.maximum(widths_m / 2, _TWO_WHEELER_RADIUS_M)
+    offsets_m = offsets_m * np.exp(-1j * np.nan_to_num(vehicles["heading_rad"]))
+    is_in_box = (np.abs(offsets_m.real) < lengths_m / 2) & (np.abs(offsets_m.imag) < widths_m / 2)
+    is_covered |= is_in_box & np.isfinite(vehicles["heading_rad"])
+    is_credible = vehicles["score"] >= pedestrians["score"][:, None] - _MAX_SCORE_DEFICIT
+    is_credible |= widths_m < 2 * _TWO_WHEELER_RADIUS_M  # a rider often has the higher score
+    return np.asarray((is_covered & is_credible).any(axis=1))
+
+
+def _mark_riders(people: Detections, two_wheelers: Detections) -> NDArray[np.bool_]:
+    """Return which people ride a two-wheeler. Each has at most one rider, the nearest person."""
+    positions_m = two_wheelers["position_m"]
+    offsets_m = (people["position_m"][:, None] - positions_m) * np.exp(-1j * np.angle(positions_m))
+    along_m = offsets_m.real - offsets_m.real.clip(0, _MAX_RIDER_RANGE_SHARE * np.abs(positions_m))
+    costs = np.where(
+        np.hypot(along_m, offsets_m.imag) < _MAX_RIDER_OFFSET_M, np.abs(offsets_m), math.inf
+    )
+    is_rider = np.zeros(len(people), np.bool_)
+    while costs.min(initial=math.inf) < math.inf:
+        person, two_wheeler = np.unravel_index(costs.argmin(), costs.shape)
+        is_rider[person], costs[person], costs[:, two_wheeler] = True, math.inf, math.inf
+    return is_rider
+
+
+def select_road_users(boxes: Detections, labels: Sequence[Label]) -> tuple[Detections, bool]:
+    """Return the road users among one image's boxes, and whether a likely box has an unknown label.
+
+    labels has one entry per box. A person on a likely vehicle is part of that vehicle.
+    """
+    boxes = boxes.copy()
+    boxes["class_index"] = [label.class_index for label in labels]
+    is_motorcycle = _mark_role(labels, Role.MOTORCYCLE)
+    for name, size_m in zip(("length_m", "width_m"), _MOTORCYCLE_SIZE_M, strict=True):
+        boxes[name][is_motorcycle & np.isnan(boxes[name])] = size_m
+    is_unknown, is_likely = _mark_role(labels, Role.UNKNOWN), boxes["score"] >= _LIKELY_SCORE
+    is_kept = ~is_unknown & ~_mark_role(labels, Role.IRRELEVANT)
+    is_pedestrian = is_kept & (boxes["class_index"] == PEDESTRIAN)
+    is_vehicle = is_kept & is_likely & ~is_pedestrian
+    if is_pedestrian.any() and is_vehicle.any():
+        is_kept[is_pedestrian] = ~_mark_covered(boxes[is_pedestrian], boxes[is_vehicle])
+        is_two_wheeler = is_likely & _mark_role(labels, Role.BICYCLE, Role.MOTORCYCLE)
+        if (is_person := _mark_role(labels, Role.PERSON)).any():
+            is_kept[is_person] &= ~_mark_riders(boxes[is_person], boxes[is_two_wheeler])
+    return boxes[is_kept], bool((is_unknown & is_likely).any())

@@ -1,0 +1,98 @@
+"""The class names of COCO, KITTI and nuScenes, and people's boxes on vehicles."""
+
+import numpy as np
+import pytest
+
+from polefuse.codec.bundle import load_bundle
+from polefuse.constants import CLASS_NAMES
+from polefuse.pole import DetectionEncoder
+from polefuse.pole.detection_lines import convert_boxes
+from polefuse.pole.labels import Role, get_label, select_road_users
+from polefuse.simulation.replay.files import load_recording
+from tests.support.simulation.recordings import write_rows
+
+
+def build_box(name, offset_m=0j, score=0.9, **fields):
+    return {"x_m": 20 + offset_m.real, "y_m": offset_m.imag, "score": score, "class": name} | fields
+
+
+def list_classes(*items):
+    boxes, names = convert_boxes(items)
+    users, _ = select_road_users(boxes, list(map(get_label, names)))
+    return [CLASS_NAMES[index] for index in users["class_index"]]
+
+
+@pytest.mark.parametrize(
+    ("expected", "names"),
+    [
+        ("car", ["Car", "Van", "motorcycle", "motorbike", "vehicle.emergency.police"]),
+        ("truck", ["Truck", "trailer", "construction_vehicle", "vehicle.construction"]),
+        ("bus", ["bus", "Tram", "train", "vehicle.bus.bendy"]),
+        ("cyclist", ["Cyclist", "bicycle", "vehicle.bicycle"]),
+        ("pedestrian", ["person", "Person_sitting", "human.pedestrian.wheelchair"]),
+    ],
+)
+def test_road_user_has_its_published_class(expected, names):
+    assert [list_classes(build_box(name)) for name in names] == [[expected]] * len(names)
+
+
+@pytest.mark.parametrize(
+    "name", ["dog", "traffic light", "pottedplant", "DontCare", "Misc", "traffic_cone", "other"]
+)
+def test_irrelevant_label_is_dropped_alone(name):
+    encoder = DetectionEncoder(load_bundle("detections"), 0)
+    encoder.submit_image([build_box(name), build_box("person")], 0)
+    view = encoder.encode_frame(0)
+    assert np.count_nonzero(view.salience) == 1 and not view.is_truncated
+
+
+@pytest.mark.parametrize(("score", "is_truncated"), [(0.9, True), (0.3, False)])
+def test_unknown_label_is_logged_and_is_no_empty_road(score, is_truncated, caplog):
+    encoder = DetectionEncoder(load_bundle("detections"), 0)
+    encoder.submit_image([build_box("Lastwagen", 9j, score), build_box("person")], 0)
+    view = encoder.encode_frame(0)
+    assert np.count_nonzero(view.salience) == 1 and view.is_truncated == is_truncated
+    assert "'Lastwagen' is unknown" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("boxes", "expected"),
+    [
+        ([build_box("cyclist", score=0.6), build_box("pedestrian", 0.3j)], ["cyclist"]),
+        ([build_box("bicycle"), build_box("person", 1.5 + 0.3j)], ["cyclist"]),
+        ([build_box("motorcycle", score=0.6), build_box("person", 1.5)], ["car"]),
+        ([build_box("car"), build_box("person", 0.5 + 0.4j, 0.6)], ["car"]),
+        ([build_box("bus", heading_rad=np.pi / 2), build_box("person", 5j)], ["bus"]),
+    ],
+)
+def test_person_on_a_vehicle_is_no_pedestrian(boxes, expected):
+    assert list_classes(*boxes) == expected
+
+
+@pytest.mark.parametrize(
+    "boxes",
+    [
+        [build_box("cyclist"), build_box("pedestrian", 0.7)],
+        [build_box("bicycle"), build_box("person", 1j)],
+        [build_box("bicycle"), build_box("person", -1)],
+        [build_box("bicycle"), build_box("person", 0.2), build_box("person", 1.2)],
+        [build_box("bicycle", score=0.3), build_box("person")],
+        [build_box("car"), build_box("person", 1.3)],
+        [build_box("car", score=0.55), build_box("person")],
+        [build_box("bus", heading_rad=0), build_box("person", 5j)],
+    ],
+)
+def test_person_beside_a_vehicle_or_on_a_doubtful_one_is_a_pedestrian(boxes):
+    assert list_classes(*boxes).count("pedestrian") == 1
+
+
+def test_recording_has_the_labels_of_live_input(tmp_path, caplog):
+    write_rows(tmp_path / "poles.csv", "pole intersection x_m y_m heading_rad", [[0] * 5])
+    names = [(0, "Bicycle"), (0, "person"), (0, "dog"), (1, "motorcycle"), (2, "Lastwagen")]
+    rows = [(time_s, 0, 20, 0, 0.9, name) for time_s, name in names]
+    write_rows(tmp_path / "detections.csv", "time_s pole x_m y_m score class", rows)
+    rider, motorcycle, unknown = load_recording(tmp_path).images[0]
+    assert rider.detections["class_index"].tolist() == [CLASS_NAMES.index("cyclist")]
+    assert motorcycle.detections[["length_m", "width_m"]].tolist() == [(2.1, 0.8)]
+    assert unknown.has_unknown_label and not rider.has_unknown_label
+    assert "'Lastwagen' is unknown" in caplog.text and get_label("").role is Role.UNKNOWN
