@@ -7,16 +7,17 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from polefuse.constants import CLASS_NAMES
-from polefuse.results.coverage import WHOLE_AREA_M, ImpairmentReason
+from polefuse.results.coverage import PEDESTRIAN_BIT, VEHICLE_BIT, WHOLE_AREA_M, ImpairmentReason
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_result, render_results
 from polefuse.results.row_records import parse_record
 from polefuse.results.row_stream import render_record, split_outcome
-from polefuse.results.schema import parse_result
+from polefuse.results.schema import UnobservedArea, parse_result
 from polefuse.results.tables import NO_DUPLICATE, AbstainReason
 from tests.support.outcomes import build_outcome
 
 FRAME = 17_993_000_001
+WHOLE_AREA, NO_AREA = UnobservedArea([WHOLE_AREA_M], [WHOLE_AREA_M]), UnobservedArea([], [])
 outcomes = st.builds(
     build_outcome, st.integers(0, 1000), st.integers(1, 30), st.integers(0, 90), st.integers(0, 256)
 )
@@ -76,9 +77,10 @@ def test_json_holds_the_stored_values(outcome):
         for result in results
         for item in result.impaired_poles
     ] == list(zip(*outcome.impairments[1:], strict=True))
-    assert [
-        list(item) for result in results for item in result.unobserved_area_m
-    ] == outcome.unobserved.rectangles_m.tolist()
+    _, rectangles_m, user_masks = outcome.unobserved
+    for name, bit in (("vehicles", VEHICLE_BIT), ("pedestrians", PEDESTRIAN_BIT)):
+        listed = [item for result in results for item in getattr(result.unobserved_area_m, name)]
+        assert list(map(list, listed)) == rectangles_m[user_masks & bit > 0].tolist()
     assert all(render_result(packed, FRAME, key) == line for key, line in lines.items())
     assert render_result(packed, FRAME, 999) is None
 
@@ -92,7 +94,7 @@ def test_abstain_has_a_reason_and_no_content():
     abstain = parse_result(lines[1])
     assert (abstain.status, abstain.abstain_reason) == ("abstain", "no_evidence")
     assert abstain.objects == abstain.hazards == abstain.tokens == []
-    assert abstain.list_unobserved_rectangles() == [WHOLE_AREA_M]
+    assert abstain.get_unobserved_area() == WHOLE_AREA
     assert (lines[0], lines[2]) == (expected[0], expected[2])
 
 
@@ -108,9 +110,9 @@ def test_result_is_incomplete_exactly_if_it_has_an_unobserved_area():
     is_flagged = np.arange(25) % 2 == 0
     lines = render_results(pack_outcome(outcome._replace(is_incomplete=is_flagged)), FRAME)
     for row, result in enumerate(map(parse_result, lines.values())):
-        assert result.is_incomplete == bool(result.unobserved_area_m)
+        assert result.is_incomplete == (result.unobserved_area_m != NO_AREA)
         assert result.is_incomplete == (has_area[row] or is_flagged[row])
-        assert (result.unobserved_area_m == [WHOLE_AREA_M]) == (is_flagged[row] > has_area[row])
+        assert (result.unobserved_area_m == WHOLE_AREA) == (is_flagged[row] > has_area[row])
 
 
 def test_duplicate_that_the_result_does_not_list_is_omitted():
@@ -137,8 +139,8 @@ def test_basic_records_have_the_released_bytes_for_both_stored_formats():
 
 def test_older_incomplete_result_is_unobserved_everywhere():
     results = map(parse_result, read_fixture(3)["lines"])
-    areas = [result.list_unobserved_rectangles() for result in results]
-    assert areas == [[WHOLE_AREA_M], [WHOLE_AREA_M], []]
+    areas = [result.get_unobserved_area() for result in results]
+    assert areas == [WHOLE_AREA, WHOLE_AREA, NO_AREA]
 
 
 @pytest.mark.parametrize("version", [2, 3])

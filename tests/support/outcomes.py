@@ -77,5 +77,9 @@ def build_outcome(seed=0, intersection_count=25, object_count=22, token_count=10
         tokens,
         ages_ms > 100,
         ImpairmentTable(coverage_offsets, pole_ids, (pole_ids % 7).astype(np.uint8)),
-        AreaTable(coverage_offsets, np.column_stack([corners_m, corners_m + np.int16(10)])),
+        AreaTable(
+            coverage_offsets,
+            np.column_stack([corners_m, corners_m + np.int16(10)]),
+            (1 + pole_ids % 3).astype(np.uint8),
+        ),
     )

@@ -3,7 +3,14 @@
 from polefuse.client.client import Client
 from polefuse.client.connection import RequestError, ServiceUnavailableError
 from polefuse.client.subscription import Gap, Unavailable
-from polefuse.results.schema import DetectedObject, Hazard, ImpairedPole, PoleTokens, Result
+from polefuse.results.schema import (
+    DetectedObject,
+    Hazard,
+    ImpairedPole,
+    PoleTokens,
+    Result,
+    UnobservedArea,
+)
 
 __all__ = [
     "Client",
@@ -16,4 +23,5 @@ __all__ = [
     "Result",
     "ServiceUnavailableError",
     "Unavailable",
+    "UnobservedArea",
 ]

@@ -29,6 +29,7 @@ _HAZARD = pa.struct(
 _POLE_TOKENS = pa.struct(
     {"pole": pa.int32(), "indices": pa.list_(pa.int16()), "rates": pa.list_(pa.int16())}
 )
+_RECTANGLES = pa.list_(pa.list_(pa.int16()))
 _SCHEMA: Final = pa.schema(
     {
         "intersection": pa.int32(),
@@ -43,7 +44,7 @@ _SCHEMA: Final = pa.schema(
         "model_hash": pa.string(),
         "is_incomplete": pa.bool_(),
         "impaired_poles": pa.list_(pa.struct({"pole": pa.int32(), "reason": pa.string()})),
-        "unobserved_area_m": pa.list_(pa.list_(pa.int16())),
+        "unobserved_area_m": pa.struct({"vehicles": _RECTANGLES, "pedestrians": _RECTANGLES}),
     }
 )
 

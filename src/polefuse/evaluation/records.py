@@ -64,7 +64,8 @@ _COLUMN_TYPES = {
     | {
         "impaired_poles": pa.list_(pa.int32()),
         "impairment_reasons": pa.list_(pa.string()),
-        "unobserved_area_m": pa.list_(pa.list_(pa.int16())),
+        "vehicle_area_m": pa.list_(pa.list_(pa.int16())),
+        "pedestrian_area_m": pa.list_(pa.list_(pa.int16())),
     },
     # For a recording: the polygon in which it is scored, and the output of the plain tracker.
     "areas": {"intersection": pa.int32(), "x_m": pa.float64(), "y_m": pa.float64()},

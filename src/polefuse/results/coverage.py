@@ -7,6 +7,9 @@ from typing import Final
 Rectangle = tuple[int, int, int, int]
 # The unobserved area of a result that may lack objects anywhere. No result reaches beyond it.
 WHOLE_AREA_M: Final[Rectangle] = (-250, -250, 250, 250)
+# The bits of a rectangle's user mask. Cyclists count as vehicles.
+VEHICLE_BIT, PEDESTRIAN_BIT = 1, 2
+ALL_USERS_MASK: Final = VEHICLE_BIT | PEDESTRIAN_BIT
 
 
 class ImpairmentReason(IntEnum):

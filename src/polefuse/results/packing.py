@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.jit import internal_kernel, kernel
-from polefuse.results.coverage import WHOLE_AREA_M
+from polefuse.results.coverage import ALL_USERS_MASK, WHOLE_AREA_M
 from polefuse.results.row_types import (
     HAZARD_ROW,
     IMPAIRMENT_ROW,
@@ -41,6 +41,7 @@ from polefuse.results.tables import (
     TokenTable,
 )
 
+_EDGE_NAMES = ("west_m", "south_m", "east_m", "north_m")
 _UINT8_MAX = 2**8 - 1
 _INT16_MAX = 2**15 - 1
 _INT32_MAX = 2**31 - 1
@@ -177,12 +178,13 @@ def _copy_rectangles(area: AreaTable, results: Rows, rows: Rows) -> int:
         start, end = area.offsets[result_index], area.offsets[result_index + 1]
         count = max(end - start, result["incomplete_flag"]) * result["has_coverage"]
         for index in range(start, start + count):
-            row = rows[row_count]
-            row["west_m"], row["south_m"], row["east_m"], row["north_m"] = WHOLE_AREA_M
+            row, edges_m = rows[row_count], area.rectangles_m
             if index < end:
-                row["west_m"], row["south_m"], row["east_m"], row["north_m"] = area.rectangles_m[
-                    index
-                ]
+                row["west_m"], row["south_m"], row["east_m"], row["north_m"] = edges_m[index]
+                row["user_mask"] = area.user_masks[index]
+            else:
+                row["west_m"], row["south_m"], row["east_m"], row["north_m"] = WHOLE_AREA_M
+                row["user_mask"] = ALL_USERS_MASK
             row_count += 1
         result["rectangle_count"], result["incomplete_flag"] = count, count > 0
     return row_count
@@ -342,6 +344,7 @@ def unpack_outcome(packed: bytes) -> SectorOutcome:
         ),
         unobserved=AreaTable(
             _compute_offsets(rows.results["rectangle_count"]),
-            rows.rectangles.view(np.int16).reshape(-1, 4).copy(),
+            np.column_stack([rows.rectangles[name] for name in _EDGE_NAMES]),
+            rows.rectangles["user_mask"].astype(np.uint8),
         ),
     )

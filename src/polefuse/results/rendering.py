@@ -22,7 +22,7 @@ from polefuse.results.chunks import (
     encode_text,
     write_text,
 )
-from polefuse.results.coverage import ImpairmentReason
+from polefuse.results.coverage import PEDESTRIAN_BIT, VEHICLE_BIT, ImpairmentReason
 from polefuse.results.row_types import OutcomeRows, Rows, Tables
 from polefuse.results.rows import decode_all_tables, parse_header
 from polefuse.results.tables import (
@@ -84,7 +84,8 @@ _IMPAIRED_POLES: Final = encode_text(',"impaired_poles":[')
 _REASON_BY_INDEX: Final = _build_text_table(
     (f',"reason":"{reason.name.lower()}"}}' for reason in ImpairmentReason), row_bytes=32
 )
-_UNOBSERVED_AREA: Final = encode_text('],"unobserved_area_m":[')
+_VEHICLE_AREA: Final = encode_text('],"unobserved_area_m":{"vehicles":[')
+_PEDESTRIAN_AREA: Final = encode_text('],"pedestrians":[')
 _HAZARDS: Final = encode_text('],"hazards":[')
 _A_ID: Final = encode_text('{"a_id":')
 _B_ID: Final = encode_text(',"b_id":')
@@ -112,7 +113,7 @@ _TENTHS, _HUNDREDTHS, _THOUSANDTHS, _TEN_THOUSANDTHS = np.arange(1, 5)
 # Bounds on the text of one row, which include the padding that a table's last text writes.
 _MAX_ROW_BYTES: Final = 320
 _MAX_TOKEN_BYTES: Final = 12
-_MAX_COVERAGE_ROW_BYTES: Final = 64
+_MAX_COVERAGE_ROW_BYTES: Final = 72
 _ALL_INTERSECTIONS: Final = -1
 # The buffer, the text before and after each result, frame, capture_time_ms and intersection ID.
 _Request = tuple[Text, bytes, bytes, int, int, int]
@@ -242,20 +243,28 @@ def _write_summary(buffer: Text, end: int, row: Any, frame: int, capture_time_ms
 
 
 @internal_kernel
+def _write_area(buffer: Text, end: int, rectangles: Rows, user_bit: int) -> int:
+    start = end
+    for row in rectangles:
+        if row["user_mask"] & user_bit:
+            end = _write_text_if(buffer, end, _COMMA, end > start)
+            end = _write_integer_field(buffer, end, _ARRAY_START, np.int64(row["west_m"]))
+            for edge_m in (row["south_m"], row["east_m"], row["north_m"]):
+                end = _write_integer_field(buffer, end, _COMMA, np.int64(edge_m))
+            end = write_text(buffer, end, _ARRAY_END)
+    return end
+
+
+@internal_kernel
 def _write_coverage(buffer: Text, end: int, impairments: Rows, rectangles: Rows) -> int:
     end = write_text(buffer, end, _IMPAIRED_POLES)
     for index in range(len(impairments)):
         row, end = impairments[index], _write_text_if(buffer, end, _COMMA, index > 0)
         end = _write_integer_field(buffer, end, _POLE, np.int64(row["pole"]))
         end = _write_table_text(buffer, end, _REASON_BY_INDEX, np.uint64(row["reason"]))
-    end = write_text(buffer, end, _UNOBSERVED_AREA)
-    for index in range(len(rectangles)):
-        area, end = rectangles[index], _write_text_if(buffer, end, _COMMA, index > 0)
-        end = _write_integer_field(buffer, end, _ARRAY_START, np.int64(area["west_m"]))
-        for edge_m in (area["south_m"], area["east_m"], area["north_m"]):
-            end = _write_integer_field(buffer, end, _COMMA, np.int64(edge_m))
-        end = write_text(buffer, end, _ARRAY_END)
-    return write_text(buffer, end, _ARRAY_END)
+    end = _write_area(buffer, write_text(buffer, end, _VEHICLE_AREA), rectangles, VEHICLE_BIT)
+    end = _write_area(buffer, write_text(buffer, end, _PEDESTRIAN_AREA), rectangles, PEDESTRIAN_BIT)
+    return write_text(buffer, end, _ARRAY_AND_OBJECT_END)
 
 
 @internal_kernel

@@ -10,9 +10,16 @@ from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Se
 from typing import Any, Final
 
 from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MILLISECOND_NS
-from polefuse.results.coverage import ImpairmentReason
+from polefuse.results.coverage import PEDESTRIAN_BIT, VEHICLE_BIT, ImpairmentReason
 from polefuse.results.row_types import ROW_DTYPES
-from polefuse.results.schema import DetectedObject, Hazard, ImpairedPole, PoleTokens, Result
+from polefuse.results.schema import (
+    DetectedObject,
+    Hazard,
+    ImpairedPole,
+    PoleTokens,
+    Result,
+    UnobservedArea,
+)
 from polefuse.results.tables import (
     CORRELATION_STEP_COUNT,
     SIGMA_STEP_CM,
@@ -110,6 +117,10 @@ def _parse_tables(record: bytes) -> Result:
         for pole, index in read_table(_IMPAIRMENT, impairment_count)
     ]
     rectangles = list(read_table(_RECTANGLE, rectangle_count))
+    area = UnobservedArea(
+        [row[:4] for row in rectangles if row[4] & VEHICLE_BIT],
+        [row[:4] for row in rectangles if row[4] & PEDESTRIAN_BIT],
+    )
     if offset != len(record):
         raise ValueError(f"record of frame {frame} has {len(record)} bytes, expected {offset}")
     return Result(
@@ -125,7 +136,7 @@ def _parse_tables(record: bytes) -> Result:
         model_hash=model_hash,
         is_incomplete=_FLAG_VALUES[incomplete],
         impaired_poles=impaired_poles if has_coverage else None,
-        unobserved_area_m=rectangles if has_coverage else None,
+        unobserved_area_m=area if has_coverage else None,
     )
 
 

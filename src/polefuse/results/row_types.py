@@ -59,7 +59,7 @@ POLE_ROW: Final = np.dtype([("pole", "<u4"), ("token_count", "u1")])
 TOKEN_ROW: Final = np.dtype([("index_step", "u1"), ("rate", "<u2")])
 IMPAIRMENT_ROW: Final = np.dtype([("pole", "<u4"), ("reason", "u1")])
 RECTANGLE_ROW: Final = np.dtype(
-    [(name, "<i2") for name in ("west_m", "south_m", "east_m", "north_m")]
+    [*((name, "<i2") for name in ("west_m", "south_m", "east_m", "north_m")), ("user_mask", "u1")]
 )
 
 ROW_DTYPES: Final = (

@@ -51,6 +51,13 @@ class ImpairedPole(msgspec.Struct, frozen=True, gc=False):
     reason: str
 
 
+class UnobservedArea(msgspec.Struct, frozen=True, gc=False):
+    """Where a result may lack road users, as rectangles: west, south, east and north in metres."""
+
+    vehicles: list[Rectangle]  # including cyclists
+    pedestrians: list[Rectangle]
+
+
 class Result(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """The outcome of one frame at one intersection. An abstain does not mean an empty road."""
 
@@ -68,13 +75,14 @@ class Result(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     is_incomplete: bool | None = None
     # Both are None in an abstain, and in a result that version 0.3 or earlier saved.
     impaired_poles: list[ImpairedPole] | None = None
-    unobserved_area_m: list[Rectangle] | None = None  # west, south, east, north
+    unobserved_area_m: UnobservedArea | None = None
 
-    def list_unobserved_rectangles(self) -> list[Rectangle]:
+    def get_unobserved_area(self) -> UnobservedArea:
         """Return where objects may be missing, also for an abstain or an older result."""
         if self.unobserved_area_m is not None:
             return self.unobserved_area_m
-        return [WHOLE_AREA_M] if self.status != "result" or self.is_incomplete else []
+        rectangles = [WHOLE_AREA_M] if self.status != "result" or self.is_incomplete else []
+        return UnobservedArea(rectangles, rectangles)
 
 
 _decoder = msgspec.json.Decoder(Result)

@@ -99,6 +99,7 @@ class AreaTable(NamedTuple):
 
     offsets: NDArray[np.int64]  # [intersection + 1]
     rectangles_m: NDArray[np.int16]  # [rectangle, 4]: west, south, east, north, from the centre
+    user_masks: NDArray[np.uint8]  # [rectangle], the users whom it may hide: see coverage.py
 
 
 class SectorOutcome(NamedTuple):

@@ -277,7 +277,7 @@ class SectorPipeline:
             | is_resuming
             | self._range_coverage.is_uncovered,
             impairments=ImpairmentTable(no_rows, np.zeros(0, np.int64), np.zeros(0, np.uint8)),
-            unobserved=AreaTable(no_rows, np.zeros((0, 4), np.int16)),
+            unobserved=AreaTable(no_rows, np.zeros((0, 4), np.int16), np.zeros(0, np.uint8)),
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(

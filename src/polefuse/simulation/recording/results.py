@@ -141,8 +141,10 @@ class DeliveryRecorder:
         )
         if (poles := result.impaired_poles or []) or result.is_incomplete:
             columns = [item.pole for item in poles], [item.reason for item in poles]
-            area_m = result.list_unobserved_rectangles()
-            self._incomplete_results.add_row(intersection, frame, *columns, area_m)
+            area = result.get_unobserved_area()
+            self._incomplete_results.add_row(
+                intersection, frame, *columns, area.vehicles, area.pedestrians
+            )
         if result.hazards:
             members = {item.id: (item.id, item.x_m, item.y_m) for item in result.objects}
             for hazard in result.hazards:
