@@ -1,16 +1,22 @@
 """Numba compilation with a disk cache that is invalidated by changes to imported modules."""
 
+import contextlib
 import functools
+import gc
 import hashlib
+import os
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
 import platformdirs
+from numba.core.compiler_lock import global_compiler_lock
 
 from polefuse.kernel_cache import KernelCache
+from polefuse.kernel_libraries import InternalKernelCompiler, KernelCompiler
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -25,6 +31,39 @@ _OPTIONS: dict[str, Any] = {
     "fastmath": _FASTMATH_FLAGS,
     "no_cfunc_wrapper": True,
 }
+_IS_CACHE_REQUIRED = ContextVar("is_cache_required", default=False)
+
+
+class KernelNotCachedError(Exception):
+    """A kernel would be compiled inside require_cached_kernels."""
+
+
+@contextlib.contextmanager
+def require_cached_kernels() -> Iterator[None]:
+    """Make a kernel that the cache lacks raise KernelNotCachedError instead of compiling."""
+    token = _IS_CACHE_REQUIRED.set(True)
+    try:
+        yield
+    finally:
+        _IS_CACHE_REQUIRED.reset(token)
+
+
+def is_cache_writable() -> bool:
+    """Create the cache directory if necessary, and return whether kernels can be stored in it."""
+    with contextlib.suppress(OSError):
+        _CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    return _CACHE_DIRECTORY.is_dir() and os.access(_CACHE_DIRECTORY, os.W_OK)
+
+
+@contextlib.contextmanager
+def _defer_garbage_collection() -> Iterator[None]:
+    """The compiler allocates millions of long-lived objects, which each collection would visit."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(200_000, 50, 100)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
 
 
 @functools.cache
@@ -46,8 +85,24 @@ def _hash_sources(source_path: Path) -> str:
 def _compile_function(function: Function, inline: str) -> Function:
     # The machine code contains callees and constants from other files, which the hash covers.
     source_hash = _hash_sources(Path(function.__code__.co_filename))
-    dispatcher = numba.njit(nogil=True, inline=inline, **_OPTIONS)(function)
-    dispatcher._cache = KernelCache(function, _CACHE_DIRECTORY / source_hash)
+    options = {"nogil": True, "inline": inline, "pipeline_class": KernelCompiler}
+    dispatcher = numba.njit(**options, **_OPTIONS)(function)
+    cache = dispatcher._cache = KernelCache(function, _CACHE_DIRECTORY / source_hash)
+    load_or_compile, context = dispatcher.compile, dispatcher.targetctx
+
+    def compile_once(signature: Any) -> Any:
+        if signature in dispatcher.overloads:
+            return load_or_compile(signature)
+        # Threads must take the compiler's lock before the entry's lock, or they can deadlock.
+        with global_compiler_lock, _defer_garbage_collection():
+            if cache.has_entry(signature, context):
+                return load_or_compile(signature)
+            if _IS_CACHE_REQUIRED.get():
+                raise KernelNotCachedError(function.__qualname__)
+            with cache.lock_entry(signature, context):
+                return load_or_compile(signature)
+
+    dispatcher.compile = compile_once
     return cast(Function, dispatcher)
 
 
@@ -66,5 +121,6 @@ def internal_kernel(function: Function) -> Function:
 
     It counts no references, so it can neither allocate nor return an array.
     """
-    compile_function = numba.njit(no_cpython_wrapper=True, _nrt=False, forceinline=True, **_OPTIONS)
+    options = {"no_cpython_wrapper": True, "_nrt": False, "forceinline": True}
+    compile_function = numba.njit(pipeline_class=InternalKernelCompiler, **options, **_OPTIONS)
     return cast(Function, compile_function(function))

@@ -5,15 +5,18 @@ overwrite each other's index. Here each entry is one checksummed file, named by 
 """
 
 import contextlib
+import fcntl
+import functools
 import hashlib
 import os
 import pickle
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Final
 
 import llvmlite
+import llvmlite.binding as llvm
 import numba
 import numpy as np
 from numba.core.caching import NullCache
@@ -30,6 +33,12 @@ _TOOLCHAIN: Final = (
 )
 
 
+@functools.cache
+def _load_runtime(target_context: Any) -> None:
+    """Register the native symbols to which cached machine code refers."""
+    target_context.refresh()
+
+
 class KernelCache(NullCache):  # type: ignore[misc]
     """The compiled forms of function. directory must be specific to the source that it uses."""
 
@@ -38,7 +47,7 @@ class KernelCache(NullCache):  # type: ignore[misc]
 
     def load_overload(self, signature: Any, target_context: Any) -> Any:
         """Return the CompileResult for signature, or None if it is absent or damaged."""
-        target_context.refresh()
+        _load_runtime(target_context)
         try:
             content = self._get_path(signature, target_context.codegen()).read_bytes()
         except OSError:
@@ -46,19 +55,26 @@ class KernelCache(NullCache):  # type: ignore[misc]
         checksum, payload = content[:_CHECKSUM_BYTES], content[_CHECKSUM_BYTES:]
         if hashlib.sha256(payload).digest() != checksum:
             return None
-        stored_signature, state = pickle.loads(payload)
+        stored_signature, bitcode, state = pickle.loads(payload)
         if stored_signature != signature:  # types of equal names
             return None
-        return CompileResult._rebuild(target_context, *state)
+        result = CompileResult._rebuild(target_context, *state)
+        result.library._get_module_for_linking = functools.cache(
+            lambda: llvm.parse_bitcode(bitcode)
+        )
+        return result
 
     def save_overload(self, signature: Any, result: Any) -> None:
         """Store result, unless it holds addresses of this process or cannot be written."""
         if result.library.has_dynamic_globals:
             return
-        path, payload = (
-            self._get_path(signature, result.codegen),
-            dumps((signature, result._reduce())),
-        )
+        (name, kind, (machine_code, bitcode)), *state = result._reduce()
+        # Numba parses a library's bitcode at each load, but needs only this symbol from it unless
+        # another kernel is compiled that calls this one.
+        symbol = f'define void @"{result.fndesc.llvm_cpython_wrapper_name}"() {{ ret void }}'
+        library = name, kind, (machine_code, llvm.parse_assembly(symbol).as_bitcode())
+        payload = dumps((signature, bitcode, (library, *state)))
+        path = self._get_path(signature, result.codegen)
         temporary_path = path.with_suffix(f".{os.getpid()}")
         with contextlib.suppress(OSError):
             try:
@@ -67,6 +83,20 @@ class KernelCache(NullCache):  # type: ignore[misc]
                 temporary_path.replace(path)
             finally:
                 temporary_path.unlink(missing_ok=True)
+
+    def has_entry(self, signature: Any, target_context: Any) -> bool:
+        return self._get_path(signature, target_context.codegen()).exists()
+
+    @contextlib.contextmanager
+    def lock_entry(self, signature: Any, target_context: Any) -> Iterator[None]:
+        """Wait for another process that compiles this entry, and make later ones wait."""
+        path = self._get_path(signature, target_context.codegen()).with_suffix(".lock")
+        with contextlib.ExitStack() as stack:
+            with contextlib.suppress(OSError):
+                path.parent.mkdir(parents=True, exist_ok=True)
+                fcntl.flock(stack.enter_context(path.open("ab")), fcntl.LOCK_EX)
+                stack.callback(path.unlink, missing_ok=True)
+            yield
 
     def _get_path(self, signature: Any, code_generator: Any) -> Path:
         function = self._function

@@ -18,6 +18,7 @@ COMMAND_SUMMARIES = {
     "report": "Score and check the records of a run.",
     "init": "Create a site file, certificates and keys.",
     "serve": "Run one node of a site.",
+    "compile": "Compile the kernels ahead, so that nodes and runs start at once.",
     "pole": "Run the agent of one pole.",
     "simulate": "Run simulated poles, radio and subscribers against a site's nodes.",
     "subscribe": "Print an intersection's results as they arrive.",

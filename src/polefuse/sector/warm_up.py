@@ -1,14 +1,20 @@
 """Compiles a sector's kernels, or loads them from the cache, before any deadline applies."""
 
+from typing import Any
+
 import numpy as np
 
 from polefuse.codec.bundle import BUILT_IN_NAMES, ModelBundle, load_bundle
+from polefuse.codec.decoding import decode_measurements
+from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.config.site import HELLO_PERIOD_STEP
-from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.constants import CLASS_COUNT, MODALITY_NAMES, PLAN_LEAD_FRAMES
+from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.modes import PlanMode
+from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.planner.thinning import exclude_skipping_poles
-from polefuse.results.packing import pack_outcome, unpack_outcome
+from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_results
 from polefuse.results.row_stream import split_outcome
 from polefuse.results.tables import AbstainReason, ObjectTable
@@ -21,11 +27,22 @@ from polefuse.sector.status import SectorCounters
 from polefuse.wire.body import EMPTY_BODY
 from polefuse.wire.grant import pack_grants, unpack_grants
 from polefuse.wire.hello import compute_bundle_tag
+from polefuse.wire.plan import allocate_plan
 from polefuse.wire.reassembly import pack_log_entry
+from polefuse.wire.upload_batch import parse_upload_log
 
 # The planner runs its allocation kernels only if the budget binds.
 _BINDING_BUDGET_BYTES = 300
 _AMPLE_BUDGET_BYTES = 1_000_000
+_NO_INDICES = np.zeros(0, np.int64)
+_MEASUREMENT_WIDTHS = {
+    "class_log_likelihood": CLASS_COUNT,
+    "position_xy_m": 2,
+    "position_covariance_m2": 3,
+    "quantization_variances": 3,
+    "size_m": 2,
+    "size_variance_m2": 2,
+}
 
 
 def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
@@ -36,9 +53,42 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
         _run_pipeline(model, loaded, policy)
 
 
-def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: str) -> None:
-    """Run the pipeline of a two-pole sector through a rollout, a takeover and late uploads."""
-    layout = SectorLayout(
+def compile_fusion() -> None:
+    """Compile most kernels of fusion, and none of the decoder."""
+    columns: dict[str, Any] = {name: np.zeros(0, np.float32) for name in Measurements._fields}
+    columns |= {name: np.zeros((0, size), np.float32) for name, size in _MEASUREMENT_WIDTHS.items()}
+    columns["modalities"] = np.zeros((0, len(MODALITY_NAMES)), np.bool_)
+    fusion = SectorFusion(_build_layout(), load_bundle(BUILT_IN_NAMES[0]))
+    fusion.fuse_frame(0, _NO_INDICES, _NO_INDICES, Measurements(**columns))
+
+
+def compile_planner() -> None:
+    """Compile most kernels of the planner."""
+    layout, bundle = _build_layout(), load_bundle(BUILT_IN_NAMES[0])
+    fusion = SectorFusion(layout, bundle)
+    policy = create_policy("marginal", layout, bundle, fusion.slot_count)
+    planner = SectorPlanner(layout, bundle, policy, fusion)
+    planner.plan_frame(PLAN_LEAD_FRAMES, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_))
+
+
+def compile_decoder() -> None:
+    """Compile the kernels that parse uploads and decode their tokens."""
+    parse_upload_log(bytearray(), 0, allocate_plan(1))
+    bundle = load_bundle(BUILT_IN_NAMES[0])
+    decode_measurements(bundle, np.zeros(0, np.uint8), _NO_INDICES, _NO_INDICES)
+
+
+def compile_results() -> None:
+    """Compile the kernels that pack and render outcomes."""
+    model_hash = load_bundle(BUILT_IN_NAMES[0]).hash
+    abstain = pack_abstain(model_hash, 0, np.arange(1), AbstainReason.OUTAGE)
+    outcome = pack_outcome(unpack_outcome(abstain))
+    render_results(outcome, 0)
+    split_outcome(outcome, 0)
+
+
+def _build_layout() -> SectorLayout:
+    return SectorLayout(
         sector=0,
         phase_ns=0,
         intersection_ids=np.arange(1),
@@ -48,7 +98,11 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
         pole_xy_m=np.array([[10.0, 10.0], [-10.0, -10.0]]),
         pole_heading_rad=np.zeros(2),
     )
-    outcomes = DecidedOutcomes()
+
+
+def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: str) -> None:
+    """Run the pipeline of a two-pole sector through a rollout, a takeover and late uploads."""
+    layout, outcomes = _build_layout(), DecidedOutcomes()
     pipeline = SectorPipeline(
         layout,
         bundle,

@@ -8,9 +8,9 @@ from polefuse.codec.sensor_calibration import read_sensor_settings
 from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.planner.sector_planner import POLICY_NAMES
-from polefuse.sector.warm_up import compile_kernels
-from polefuse.server.runtime.network_warm_up import compile_network_kernels
-from polefuse.simulation.compilation import compile_in_background
+from polefuse.precompilation import load_kernels
+from polefuse.server.runtime.compilation import NODE_JOBS, warm_up_node
+from polefuse.simulation.compilation import SIMULATOR_JOBS
 from polefuse.simulation.nonlinear_encoder import NonlinearEncoder
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.radio.delay_trace import load_delay_trace
@@ -46,9 +46,17 @@ def create_world(scenario: Scenario, sector: int, bundle: ModelBundle | None = N
 def prepare_scenario(scenario: Scenario, progress: ProgressDisplay) -> ModelBundle:
     """Return the scenario's bundle, with every kernel loaded into this process and cached."""
     bundle = load_inputs(scenario)
-    progress.show_stage("Loading kernels (the first run compiles them, for one to three minutes)")
-    with compile_in_background(build_sector_layout(scenario, 0), bundle, scenario.planner.policy):
-        frame = create_world(scenario, 0).advance_frame()
+    progress.show_stage("Loading kernels")
+    load_kernels(
+        lambda: _warm_up_scenario(scenario, bundle),
+        (*NODE_JOBS, *SIMULATOR_JOBS),
+        lambda fraction: progress.show_stage("Compiling kernels, only this once", fraction),
+    )
+    return bundle
+
+
+def _warm_up_scenario(scenario: Scenario, bundle: ModelBundle) -> None:
+    frame = create_world(scenario, 0).advance_frame()
     if (
         isinstance(frame, WorldFrame)
         and (token_width := frame.tokens.shape[-1]) != bundle.token_width
@@ -57,10 +65,9 @@ def prepare_scenario(scenario: Scenario, progress: ProgressDisplay) -> ModelBund
             f"model.bundle: its token_width is {bundle.token_width}, "
             f"but that of model.encoder = {scenario.model.encoder!r} is {token_width}"
         )
-    compile_network_kernels()
-    compile_kernels(bundle, scenario.planner.policy)
+
+    warm_up_node(bundle, scenario.planner.policy)
     _play_one_intersection(scenario, bundle)
-    return bundle
 
 
 def load_inputs(scenario: Scenario, bundle: ModelBundle | None = None) -> ModelBundle:

@@ -16,9 +16,8 @@ from random import Random
 from polefuse.codec.bundle import load_bundle
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import SECOND_NS
-from polefuse.sector.warm_up import compile_kernels
+from polefuse.server.runtime.compilation import warm_up_node
 from polefuse.server.runtime.environment import NodeEnvironment
-from polefuse.server.runtime.network_warm_up import compile_network_kernels
 from polefuse.server.runtime.supervisor import run_node
 from polefuse.server.transport.channel import Burst
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
@@ -77,8 +76,8 @@ class FaultyEnvironment(NodeEnvironment):
 
 def _run_faulty_node(directory: ClusterDirectory) -> None:
     site = SiteDirectory(directory.site_path).load_site()
-    compile_network_kernels()
-    compile_kernels(load_bundle(site.bundle), site.policy)
+
+    warm_up_node(load_bundle(site.bundle), site.policy)
     if not (line := sys.stdin.readline()):
         return
     node = int(line)

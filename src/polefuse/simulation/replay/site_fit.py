@@ -26,9 +26,11 @@ from polefuse.errors import InputError
 from polefuse.evaluation.baselines import PLAIN_TRACKER
 from polefuse.evaluation.scoring import Accuracy, compute_accuracy
 from polefuse.planner.parameters import SensorPrior
-from polefuse.simulation.compilation import compile_fusion_in_background
+from polefuse.precompilation import compile_in_background
+from polefuse.sector.warm_up import compile_fusion
+from polefuse.simulation.compilation import compile_pole
 from polefuse.simulation.replay.files import Recording
-from polefuse.simulation.replay.samples import build_intersection_layout, iterate_samples
+from polefuse.simulation.replay.samples import iterate_samples
 from polefuse.simulation.replay.tuning import (
     Excerpt,
     apply_values,
@@ -205,7 +207,7 @@ def fit_site(recording: Recording, show_stage: Callable[[str], None]) -> SiteFit
     check_poles(qualities, "held-out")
 
     show_stage("Tuning the filter and the baselines")
-    with compile_fusion_in_background(build_intersection_layout(recording, 0), bundle):
+    with compile_in_background([compile_fusion, compile_pole]):
         excerpts = _build_tuning_excerpts(recording, bundle, fitted_steps)
         baseline_values = tune_baselines(excerpts)
     values = dict(tune_fusion(excerpts))

@@ -1,0 +1,48 @@
+# Compilation time
+
+A first `make run` took six minutes, and a server's first start five, with one log line.
+
+## Where the time went
+
+A node's kernels took 417 CPU-seconds in one process, measured by timing Numba's passes exclusively.
+
+| Step | Seconds |
+|---|--:|
+| LLVM module passes | 115 |
+| Machine code generation | 104 |
+| Lowering to LLVM IR, in Python | 65 |
+| Type inference | 33 |
+| LLVM function passes | 27 |
+| Printing and parsing the IR | 19 |
+| Garbage collection, spread over the other rows | 22 |
+
+One kernel, `calibrate_frame`, took 215 s. Every internal kernel is inlined, so it became one huge
+function, on which LLVM's time grows faster than linearly. My first guess, Numba's own overloads of
+NumPy functions, was wrong: about 2,000 requests for those took only 18 s.
+
+## Changes
+
+| Change | Own gain |
+|---|---|
+| An internal kernel gets no module passes and no machine code. Only its caller's are ever run. | 66 s: 34 of module passes, 32 of code generation |
+| Higher thresholds for the garbage collector while compiling | 13 s |
+| No pass manager for a mere declaration | Not measured alone |
+| Groups of kernels compile in child processes, one per core, the longest first | On two cores, everything else hides behind fusion |
+| A lock per cache entry | Nodes and test workers that start together compile a kernel once |
+| A load parses a kernel's bitcode only if another kernel is compiled against it | 1.3 s of each start, by the profile |
+
+The frame path's speed did not change measurably. In two runs of `benchmarks/sector_stages.py` with the
+cores swapped, fusion took 4.60 and 4.32 ms before, and 5.01 and 3.91 ms after. The interpreted stages
+moved by the same factors, because the machine was busy.
+
+The simulator already forked five compiling processes at once. On two cores that gave the longest group
+a third of a core at first, and a warm start paid for five forks. A start now first tries its warm-up
+with compilation forbidden, and starts the jobs only at a miss. The jobs are new interpreters, not forks,
+because a fork that outlived its node would keep the node's ports and the lock on its data directory.
+
+## Rejected
+
+- **Shipping the kernels' signatures,** so that each could be compiled alone. The list would go stale
+  with each change of a record's layout. The warm-up stays the only definition of what is needed.
+- **Patching Numba's code generator for the whole process.** It would also change the compilation of a
+  user's encoder. `pipeline_class` confines the change to our kernels.
