@@ -16,7 +16,6 @@ from tests.support.fusion.scenes import BUNDLE, score_frames, select_rows, simul
 from tests.support.fusion.sector_fusion import (
     FRAME_COUNT,
     SETTINGS,
-    check_object_ids_after_takeovers,
     fuse_batches,
 )
 
@@ -124,11 +123,6 @@ def test_new_owner_keeps_ids_and_accuracy(sector, own_frame_count):
         assert not np.isin(new_ids, retired_ids).any()
     uninterrupted_ap = score_frames(results[60:], frames[60:70]).mean_ap
     assert score_frames(continued, frames[60:70]).mean_ap > uninterrupted_ap - 2
-
-
-@pytest.mark.parametrize("id_shift", [2**25, 2**30, 2**31 + 2**30])
-def test_takeover_after_another_intersection_count_reuses_no_object_id(sector, id_shift):
-    check_object_ids_after_takeovers(sector, id_shift)
 
 
 def test_seeding_from_an_abstain_keeps_the_slots(sector):

@@ -7,7 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.codec.detection_tokens import CLASS_SIZES_M
-from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN, SCORED_RADIUS_M
+from polefuse.constants import (
+    CLASS_COUNT,
+    FRAME_PERIOD_S,
+    PEDESTRIAN,
+    REPLICA_COUNT,
+    SCORED_RADIUS_M,
+)
 from polefuse.fusion.deferral import CLUTTER_EXISTENCE, choose_period
 from polefuse.fusion.grid import SlotGrid, clear_grid, insert_slot
 from polefuse.fusion.interface import NO_SLOT
@@ -107,7 +113,7 @@ def create_slot(
     slot.trailing_xy_m[0], slot.trailing_xy_m[1] = x_m, y_m
     slot.intersection_row, slot.centre_distance_m = row, distance_m
     slot.object_id = counters.next_object_id  # modulo 2 ** 32
-    counters.next_object_id += 1
+    counters.next_object_id += REPLICA_COUNT
     counters.slot_limit = max(counters.slot_limit, index + 1)
     return index
 
@@ -232,6 +238,5 @@ def advance_slots(reference: Reference, frame: int, frame_count: int) -> int:
     frame_count = min(frame_count, MAX_SILENT_FRAMES + 1)
     slot_limit = _advance_table(workspace.table, workspace.grid, frame_count)
     counters.frame, counters.slot_limit, counters.first_free_slot = frame, slot_limit, 0
-    counters.next_object_id = max(counters.next_object_id, frame * counters.ids_per_frame)
     workspace.table.refused_birth_counts[:] = 0
     return frame_count if slot_limit else 1

@@ -33,6 +33,7 @@ POLE_DTYPE: Final = np.dtype(
         # The share of its tokens that do not continue an earlier one, and its excess (CUSUM).
         *((name, np.float32) for name in ("anomaly_rate", "anomaly_excess")),
         ("configured_heading_rad", np.float32),
+        ("is_doubtful", np.int32),  # it is fused, although its objects may be misplaced
         # By sensor, along and across the line of sight. See noise_floor.py.
         ("scatter_sums_m2", np.float32, (SENSORS_PER_POLE, 2)),
         ("scatter_weights", np.float32, (SENSORS_PER_POLE, 2)),

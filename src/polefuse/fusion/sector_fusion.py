@@ -14,6 +14,7 @@ from polefuse.fusion.calibration.sector_calibration import SectorCalibration
 from polefuse.fusion.interface import Coverage, FusedFrame, PoleHealth, SlotView
 from polefuse.fusion.lifecycle import advance_slots
 from polefuse.fusion.networks import decode_networks
+from polefuse.fusion.object_ids import ObjectIds
 from polefuse.fusion.pair_features import PAIR_FEATURE_DTYPE
 from polefuse.fusion.pair_history import MAX_HISTORY_GAP_FRAMES, PAIR_DTYPE, convert_to_pairs
 from polefuse.fusion.parameters import read_filter_parameters, select_fusion_parameters
@@ -28,14 +29,7 @@ from polefuse.fusion.workspace import allocate_workspace
 from polefuse.results.tables import HazardTable, ObjectTable
 from polefuse.simd.reference import create_reference
 
-# The ID counter advances by at least this much per intersection and frame, which exceeds the
-# birth rate. A new owner therefore starts above the IDs of its predecessors.
-_IDS_PER_INTERSECTION_FRAME: Final = 8
 _CERTAIN_SCORE: Final = 0.8  # it stays over 0.5 when it is discounted for publication
-_ID_MODULUS: Final = 2**32
-# An ID that leads the counter by more is from another intersection_count. A counter that followed
-# it would no longer advance with the frame, so the next owner would repeat its IDs.
-_MAX_ID_LEAD: Final = 2**24
 # seed_slots keeps a slot's own state if it is at most this many frames older than the outcome.
 _MAX_RETAINED_AGE_FRAMES: Final = 3
 
@@ -73,7 +67,7 @@ class SectorFusion:
         self.slot_count, self.pole_weights = len(self.table.slots), workspace.pole_weights
         self._pole_count, self._intersection_count = layout.pole_count, layout.intersection_count
         self._counters = self.table.counters[0]
-        self._counters["ids_per_frame"] = _IDS_PER_INTERSECTION_FRAME * layout.intersection_count
+        self.object_ids = ObjectIds(self.table, layout.intersection_count)
         self._is_view_current = True
         priors = sections.get("calibration", {})
         self.calibration = SectorCalibration(layout, priors, workspace.poles, self.origin_xy_m)
@@ -149,6 +143,7 @@ class SectorFusion:
         if len(token_lags_s) != len(pole_rows):
             raise ValueError("pole_rows and token_lags_s have different lengths")
         reference, batch = self._reference, (pole_rows, token_indices, measurements)
+        self.object_ids.start_frame(frame)
         frame_count = frame - self.newest_frame
         frame_count = measure_batch(
             reference, frame, frame_count, batch, coverage, view_ages_s, token_lags_s
@@ -200,7 +195,8 @@ class SectorFusion:
         is_selected = np.zeros(len(objects.object_ids), np.bool_)
         is_selected[np.unique(objects.object_ids, return_index=True)[1]] = True
         is_selected &= ~np.isin(objects.object_ids, slots["object_id"][retained])
+        is_new = self.object_ids.find_new_objects(frame, objects.object_ids)
         next_id = int(self._counters["next_object_id"])
-        seed_objects(self.table, self._workspace.grid.centres_xy_m, objects, is_selected)
-        leads = (objects.object_ids.astype(np.int64) + 1 - next_id) % _ID_MODULUS
-        self._counters["next_object_id"] = next_id + leads[leads < _MAX_ID_LEAD].max(initial=0)
+        seed_objects(self.table, self._workspace.grid.centres_xy_m, objects, is_selected, is_new)
+        self._counters["next_object_id"] = next_id  # Seeded slots use none of the numbers.
+        self.object_ids.skip_published_ids(frame, objects.object_ids)

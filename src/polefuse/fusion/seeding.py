@@ -27,7 +27,6 @@ from polefuse.results.tables import ObjectTable
 # A result does not store these, so typical values of a confirmed slot are used.
 _VELOCITY_VARIANCE: Final = 0.02
 _SPEED_SCALES: Final = np.ones(MODE_COUNT)
-_NEW_OBJECT_FRAMES: Final = 10
 _NEW_VARIANCE_SHARE: Final = 0.1  # of a birth's velocity variance, once tokens have shown a speed
 _VEHICLE_HEADING_VARIANCE: Final = 0.0008
 _PEDESTRIAN_HEADING_VARIANCE: Final = 0.1
@@ -53,14 +52,6 @@ def _seed_evidence(slot: Record, class_index: int, score: float, heading_rad: fl
     slot.cosine, slot.sine = math.cos(heading_rad), math.sin(heading_rad)
     slot.trailing_xy_m[0] -= TRAILING_DISTANCE_M * slot.cosine
     slot.trailing_xy_m[1] -= TRAILING_DISTANCE_M * slot.sine
-
-
-@internal_kernel
-def _has_recent_id(table: SlotTable, slot: Record) -> bool:
-    """Return whether object_id, which grows with the frame, is at most _NEW_OBJECT_FRAMES old."""
-    ids_per_frame = table.counters[0].ids_per_frame
-    lead = (np.int64(slot.birth_frame + 1) * ids_per_frame - np.int64(slot.object_id)) % 2**32
-    return bool(lead <= _NEW_OBJECT_FRAMES * ids_per_frame)
 
 
 @internal_kernel
@@ -92,8 +83,12 @@ def seed_objects(
     centres_xy_m: NDArray[np.float32],
     objects: ObjectTable,
     is_selected: NDArray[np.bool_],
+    is_new: NDArray[np.bool_],
 ) -> None:
-    """Create a slot with the ID and state of each selected row of objects."""
+    """Create a slot with the ID and state of each selected row of objects.
+
+    is_new marks the rows whose objects have only just appeared.
+    """
     for intersection_row in range(len(objects.offsets) - 1):
         for row in range(objects.offsets[intersection_row], objects.offsets[intersection_row + 1]):
             if not is_selected[row]:
@@ -105,7 +100,7 @@ def seed_objects(
                 continue
             slot = table.slots[slot_index]
             slot.object_id = objects.object_ids[row]
-            slot.is_new_seed = _has_recent_id(table, slot)
+            slot.is_new_seed = is_new[row]
             covariance_m2 = objects.position_covariance_m2[row]
             slot.covariance[ENTRY[X, Y]] = _MAX_CORRELATION * covariance_m2[XY]
             for axis in range(2):

@@ -292,8 +292,7 @@ COUNTER_DTYPE: Final = np.dtype(
     [
         ("slot_limit", np.int64),  # every active slot has a lower index
         ("first_free_slot", np.int64),  # every slot with a lower index is active
-        ("next_object_id", np.int64),
-        ("ids_per_frame", np.int64),  # next_object_id is at least this times the frame
+        ("next_object_id", np.int64),  # see object_ids.py
         ("refused_birth_count", np.int64),
         ("frame", np.int32),
     ]

@@ -347,6 +347,8 @@ class FrameProposer:
             self.pipeline.is_departed = find_departed_poles(settings, self._early_target)
             if restored := self._find_later_restore():
                 self.pipeline.is_departed |= find_obsolete_poles(settings, restored)
+        node = self._replica.identity.node
+        self.pipeline.fusion.object_ids.replica_index = sum(key < node for key in settings.members)
         if self.calibration_snapshot:
             self.pipeline.fusion.calibration.restore_snapshot(self.calibration_snapshot)
             self.calibration_snapshot = b""
@@ -354,6 +356,5 @@ class FrameProposer:
         collection = self._ingest.collections.get(frame)
         if collection and collection.pole_ids == settings.pole_ids:
             return collection
-        node = self._replica.identity.node
         empty_plan = FramePlan((node,), first_batch_offset_ns=0)
         return FrameCollection(frame, settings.layout.get_capture_ns(frame), empty_plan, node)
