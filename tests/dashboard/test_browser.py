@@ -11,14 +11,19 @@ pytest.importorskip("playwright")
 
 from playwright.sync_api import expect
 
-from tests.support.dashboard.browser import CHROMIUM_PATH, launch_browser, open_page, start_cluster
+from tests.support.dashboard.browser import (
+    CHROMIUM_PATH,
+    edit_statuses,
+    expect_frame,
+    read_displayed_frame,
+    start_cluster,
+)
 from tests.support.dashboard.large_site import route_large_site
 
 pytestmark = [
     pytest.mark.processes,
     pytest.mark.skipif(CHROMIUM_PATH is None, reason="Chromium is not on PATH"),
 ]
-expect.set_options(timeout=60_000)
 
 # The event silences one of the two intersections, which therefore abstains.
 SCENARIO = (
@@ -40,27 +45,9 @@ COUNT_PIXELS_SCRIPT = """(canvas, rgb) => {
 
 
 @pytest.fixture(scope="module")
-def browser():
-    with launch_browser() as browser:
-        yield browser
-
-
-@pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with start_cluster(tmp_path_factory.mktemp("cluster"), *SCENARIO) as cluster:
         yield cluster
-
-
-@pytest.fixture
-def page(browser):
-    """A page that fails its test on an uncaught exception or a policy violation."""
-    page, errors, messages = open_page(browser), [], []
-    page.on("pageerror", lambda error: errors.append(error.stack))
-    page.on("console", lambda message: messages.append(message.text))
-    yield page
-    page.unroute_all(behavior="ignoreErrors")
-    page.close()
-    assert errors + [text for text in messages if "Security Policy" in text] == []
 
 
 def count_scene_pixels(page, rgb=()):
@@ -77,14 +64,6 @@ def select_intersection(page, is_abstaining=False):
         "data-id", intersection
     )
     return int(intersection)
-
-
-def read_displayed_frame(page):
-    return int(page.locator("#frame-time", has_text="frame").inner_text().split()[-1])
-
-
-def expect_frame(page, frame):
-    expect(page.locator("#frame-time")).to_contain_text(f"frame {frame}")
 
 
 def expect_live_results(page):
@@ -185,17 +164,6 @@ def test_frame_outside_the_history_is_reported(page, cluster, frame):
     page.goto(f"{cluster.address}&intersection=999&frame={frame}")
     expect(page.locator("#overlay-title")).to_have_text("FRAME UNAVAILABLE")
     assert count_scene_pixels(page) == 0
-
-
-def edit_statuses(page, edit_sector, pattern="**/v1/status"):
-    def fulfill_status(route):
-        response = route.fetch()
-        status = response.json()
-        for sector in status["sectors"]:
-            edit_sector(sector)
-        route.fulfill(response=response, json=status)
-
-    page.route(pattern, fulfill_status)
 
 
 def test_uplink_is_relative_to_the_budget_and_late_results_are_marked(page, cluster):
@@ -417,7 +385,7 @@ LOST_FRAMES_SCRIPT = """async ({ lostRanges, discardedLineCount }) => {
   IntersectionFeed.prototype.updateSubscription = () => {};
   const intersection = { id: 0, sector: { replicas: Array(3).fill({ url: location.origin }) } };
   const feed = new IntersectionFeed(new ApiClient(""), intersection, 0, () => {});
-  feed.firstScannedFrame = 2400;
+  feed.liveRange = [2400, Infinity];
   for (let scanIndex = 0; scanIndex < 3 && feed.canScanEarlier; scanIndex++) {
     feed.scanEarlierFrames();
     while (feed.isScanning && !feed.scanError) await new Promise((resolve) => setTimeout(resolve));

@@ -5,9 +5,10 @@ import json
 import os
 import shutil
 import subprocess
-import sys
 
-from playwright.sync_api import sync_playwright
+from playwright.sync_api import expect, sync_playwright
+
+from tests.support.fork_server import COMMAND, run_process
 
 CHROMIUM_NAMES = ("chromium", "chromium-browser", "google-chrome")
 CHROMIUM_PATH = next(filter(None, map(shutil.which, CHROMIUM_NAMES)), None)
@@ -19,7 +20,7 @@ CHROMIUM_FLAGS = [
     "--disable-component-update",
     "--disable-sync",
 ]
-COMMAND = [sys.executable, "-m", "polefuse"]
+expect.set_options(timeout=60_000)
 
 
 @contextlib.contextmanager
@@ -32,6 +33,25 @@ def launch_browser():
 
 def open_page(browser):
     return browser.new_page(viewport={"width": 1600, "height": 1000}, timezone_id="UTC")
+
+
+def read_displayed_frame(page):
+    return int(page.locator("#frame-time", has_text="frame").inner_text().split()[-1])
+
+
+def expect_frame(page, frame):
+    expect(page.locator("#frame-time")).to_contain_text(f"frame {frame}")
+
+
+def edit_statuses(page, edit_sector, pattern="**/v1/status"):
+    def fulfill_status(route):
+        response = route.fetch()
+        status = response.json()
+        for sector in status["sectors"]:
+            edit_sector(sector)
+        route.fulfill(response=response, json=status)
+
+    page.route(pattern, fulfill_status)
 
 
 class LocalCluster:
@@ -51,7 +71,9 @@ class LocalCluster:
 
     def run_command(self, *arguments):
         environment = os.environ | {"POLEFUSE_SITE": str(self.site_directory)}
-        return subprocess.check_output([*COMMAND, *arguments], env=environment, text=True)
+        completed = run_process([*COMMAND, *arguments], environment)
+        assert completed.returncode == 0, completed.stderr
+        return completed.stdout
 
 
 @contextlib.contextmanager

@@ -5,24 +5,35 @@ import { formatFrameTime, formatIdentifier } from "./format.js";
 
 const describeCount = (count, state) => count ? `, ${count} ${count === 1 ? "frame" : "frames"} ${state}` : "";
 
-function describeScan({ isScanning, scanError, firstScannedFrame, lostFrameCount, deferredFrameCount }) {
+function describeScan({ isScanning, scanError, scannedRange, lostFrameCount, deferredFrameCount }) {
   if (scanError) return `retrying a read: ${scanError.message}`;
   if (isScanning) return "reading saved frames…";
+  if (!scannedRange) return "";
+  const [firstFrame, lastFrame] = scannedRange;
   const omissions = describeCount(lostFrameCount, "lost") + describeCount(deferredFrameCount, "not read yet");
-  return firstScannedFrame === null ? "" : `since ${formatFrameTime(firstScannedFrame)}${omissions}`;
+  if (lastFrame === Infinity) return `since ${formatFrameTime(firstFrame)}${omissions}`;
+  return `${formatFrameTime(firstFrame)} to ${formatFrameTime(lastFrame)}${omissions}`;
+}
+
+/** The list is unbounded and rendered for every frame, so an unchanged row is not rebuilt. */
+function fillEventRow(row, { firstFrame, classes, hazard }) {
+  const { kind, score, time_to_collision_s: timeToCollisionS } = hazard;
+  const version = `${firstFrame} ${score}`;
+  if (row.dataset.version === version) return;
+  row.dataset.version = version;
+  fillStatusRow(row, {
+    name: `${formatFrameTime(firstFrame)} · ${classes.join(" and ")}`,
+    detail: `${formatIdentifier(kind)} · ${timeToCollisionS.toFixed(1)} s to collision`,
+    state: "hazard",
+    label: score.toFixed(2),
+  });
 }
 
 export function renderHazards(feed, displayedFrame) {
   setText("scan-range", describeScan(feed));
   getElement("scan-earlier").disabled = !feed.canScanEarlier;
-  updateRows(getElement("hazards"), "button", feed.hazardLog.events, (row, event) => {
-    const { kind, score, time_to_collision_s: timeToCollisionS } = event.hazard;
-    fillStatusRow(row, {
-      name: `${formatFrameTime(event.firstFrame)} · ${event.classes.join(" and ")}`,
-      detail: `${formatIdentifier(kind)} · ${timeToCollisionS.toFixed(1)} s to collision`,
-      state: "hazard",
-      label: score.toFixed(2),
-    });
+  updateRows(getElement("hazards"), "button", feed.listScannedEvents(), (row, event) => {
+    fillEventRow(row, event);
     row.setAttribute("aria-current", displayedFrame >= event.firstFrame && displayedFrame <= event.lastFrame);
   });
 }

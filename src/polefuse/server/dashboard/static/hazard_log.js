@@ -3,16 +3,17 @@
 import { ALARM_THRESHOLD } from "./constants.js";
 
 const MAX_GAP_FRAMES = 20;
-const MAX_EVENT_COUNT = 200;
 
 /** A hazard that version 0.1 saved has no is_alarm. */
 export const isAlarmHazard = (hazard) => hazard.is_alarm ?? hazard.score >= ALARM_THRESHOLD;
 export const listAlarms = (result) => result.hazards.filter(isAlarmHazard);
 
+// Unique across logs, because the list reuses the row of an equal ID.
+let nextEventId = 0;
+
 export class HazardLog {
   /** Newest first. hazard is the one with the highest score, and peakFrame its frame. */
   events = [];
-  #nextId = 0;
 
   /** Results may arrive in any order, and more than once. */
   addResult(result) {
@@ -32,10 +33,8 @@ export class HazardLog {
     if (existing) return existing;
     const classes = objectIds.map((id) => objects.find((object) => object.id === id)?.class ?? "object");
     const frames = { firstFrame: frame, lastFrame: frame, peakFrame: frame };
-    const event = { id: this.#nextId++, pair, classes, hazard, ...frames };
-    this.events = [event, ...this.events]
-      .sort((first, second) => second.firstFrame - first.firstFrame)
-      .slice(0, MAX_EVENT_COUNT);
+    const event = { id: nextEventId++, pair, classes, hazard, ...frames };
+    this.events = [event, ...this.events].sort((first, second) => second.firstFrame - first.firstFrame);
     return event;
   }
 }

@@ -23,8 +23,10 @@ export class IntersectionFeed {
   summaries = new Map();
   hazardLog = new HazardLog();
   roadLayer = new RoadLayer();
-  firstScannedFrame = null;
   scanError = null;
+  /** The first and last frame whose hazards are read: up to the live ones, and around an older frame. */
+  liveRange = null;
+  #savedRange = null;
   #scanCount = 0;
   #lostFrames = new Set();
   /** The first and last frame of each range that a scan has left to #readDeferredRanges. */
@@ -32,6 +34,8 @@ export class IntersectionFeed {
   /** The sector's newest decided frame when performance.now() was 0, extrapolated from its status. */
   #frameOffset = -Infinity;
   #reportedFrame = null;
+  /** The newest frame that any reachable replica has decided, even one without a quorum. */
+  lastSavedFrame = 0;
   #arrivalMs = performance.now();
   #lifetime = new AbortController();
   #subscription = null;
@@ -62,18 +66,32 @@ export class IntersectionFeed {
     return this.#scanCount > 0;
   }
 
-  /** The number of frames since firstScannedFrame that the replicas report as lost. */
-  get lostFrameCount() {
-    return [...this.#lostFrames].filter((frame) => frame >= this.firstScannedFrame).length;
+  /** The first and last frame of the listed hazards, or null. The last is Infinity if it is live. */
+  get scannedRange() {
+    return this.#savedRange ?? this.liveRange;
   }
 
-  /** The number of frames that scans have deferred, and that are not read yet. */
+  /** The number of frames in scannedRange that the replicas report as lost. */
+  get lostFrameCount() {
+    return [...this.#lostFrames].filter((frame) => this.#countScannedFrames([frame, frame])).length;
+  }
+
+  /** The number of frames in scannedRange that scans have deferred, and that are not read yet. */
   get deferredFrameCount() {
-    return this.#deferredRanges.reduce((sum, range) => sum + countFrames(range), 0);
+    return this.#deferredRanges.reduce((sum, range) => sum + this.#countScannedFrames(range), 0);
   }
 
   get canScanEarlier() {
-    return !this.isScanning && this.firstScannedFrame > this.firstRetainedFrame;
+    return !this.isScanning && this.scannedRange?.[0] > this.firstRetainedFrame;
+  }
+
+  listScannedEvents() {
+    return this.hazardLog.events.filter((event) => this.#countScannedFrames([event.firstFrame, event.lastFrame]));
+  }
+
+  #countScannedFrames([firstFrame, lastFrame]) {
+    const range = this.scannedRange;
+    return range ? Math.max(0, countFrames([Math.max(firstFrame, range[0]), Math.min(lastFrame, range[1])])) : 0;
   }
 
   /** Resubscribe, unless the tab is hidden: a browser's tabs share six connections per origin. */
@@ -117,11 +135,34 @@ export class IntersectionFeed {
     return results;
   }
 
-  /** Add the hazards of the SCAN_FRAME_COUNT frames before firstScannedFrame. */
-  scanEarlierFrames() {
-    const lastFrame = this.firstScannedFrame - 1;
-    this.firstScannedFrame = Math.max(this.firstScannedFrame - SCAN_FRAME_COUNT, this.firstRetainedFrame);
-    this.#scanFrames(this.firstScannedFrame, lastFrame);
+  /** Make scannedRange contain savedFrame or, if that is undefined, the newest frame. */
+  scanAroundFrame(savedFrame) {
+    const newestFrame = this.newestResult?.frame ?? this.lastSavedFrame;
+    const frame = Math.max(this.firstRetainedFrame, Math.min(savedFrame ?? newestFrame, newestFrame));
+    const isConnecting = savedFrame === undefined && !this.newestResult && !this.isStale;
+    if (frame > newestFrame || isConnecting || frame >= this.liveRange?.[0]) {
+      this.#savedRange = null;
+      return;
+    }
+    if (this.#savedRange && this.#countScannedFrames([frame, frame])) return;
+    const firstFrame = Math.max(frame - SCAN_FRAME_COUNT, this.firstRetainedFrame);
+    const lastFrame = Math.min(frame + SCAN_FRAME_COUNT, newestFrame);
+    if (!this.#savedRange || !this.#countScannedFrames([firstFrame, lastFrame])) {
+      this.#savedRange = [firstFrame, firstFrame - 1];
+    }
+    this.#extendRange(this.#savedRange, firstFrame, lastFrame);
+  }
+
+  /** Add the hazards of SCAN_FRAME_COUNT frames before range. */
+  scanEarlierFrames(range = this.scannedRange) {
+    this.#extendRange(range, Math.max(range[0] - SCAN_FRAME_COUNT, this.firstRetainedFrame), range[1]);
+  }
+
+  #extendRange(range, firstFrame, lastFrame) {
+    if (firstFrame < range[0]) this.#scanFrames(firstFrame, range[0] - 1);
+    if (lastFrame > range[1]) this.#scanFrames(range[1] + 1, lastFrame);
+    range[0] = Math.min(range[0], firstFrame);
+    range[1] = Math.max(range[1], lastFrame);
   }
 
   async #scanFrames(firstFrame, lastFrame) {
@@ -195,8 +236,8 @@ export class IntersectionFeed {
       if (frame <= result.frame - LIVE_FRAME_COUNT) this.summaries.delete(frame);
     }
     if (skippedCount > SCAN_FRAME_COUNT) {
-      this.firstScannedFrame = result.frame;
-      this.scanEarlierFrames();
+      this.liveRange = [result.frame, Infinity];
+      this.scanEarlierFrames(this.liveRange);
     } else if (skippedCount > 0) {
       this.#scanFrames(result.frame - skippedCount, result.frame - 1);
     }

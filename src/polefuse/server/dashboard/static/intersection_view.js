@@ -68,10 +68,12 @@ export class IntersectionView {
     this.showFrame(frame);
   }
 
-  setSectorSummary({ poleFaults, firstRetainedFrame, newestFrame }) {
+  setSectorSummary({ poleFaults, firstRetainedFrame, newestFrame, lastSavedFrame }) {
+    this.feed.lastSavedFrame = Math.max(this.feed.lastSavedFrame, lastSavedFrame);
     this.feed.setDecidedFrame(newestFrame);
     this.#poleFaults = poleFaults;
     this.feed.firstRetainedFrame = Math.max(this.feed.firstRetainedFrame, firstRetainedFrame ?? 0);
+    this.#requestRender();
   }
 
   showLive() {
@@ -116,6 +118,7 @@ export class IntersectionView {
 
   #renderPanels() {
     const [feed, playback] = [this.feed, this.#playback];
+    feed.scanAroundFrame(playback?.frame);
     const outcome = playback ? playback.results.get(playback.frame) : feed.newestResult;
     const notice = playback ? describeSavedNotice(playback) : describeLiveNotice(feed);
     const result = notice ? null : outcome;

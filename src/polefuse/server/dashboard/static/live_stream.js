@@ -10,9 +10,33 @@ const MAX_STREAMING_WINDOW_COUNT = 3;
 const POLL_INTERVAL_MS = 200;
 const MAX_POLLED_FRAME_COUNT = 10;
 
-async function streamResults(api, intersection, signal, handleResult) {
-  let newestFrame = -1;
+/** Resolves once this window holds a stream slot, which it keeps until it is hidden. */
+let streamSlot = null;
 
+function requestStreamSlot() {
+  const [waiting, hiding] = [new AbortController(), new AbortController()];
+  const release = new Promise((resolve) => hiding.signal.addEventListener("abort", resolve));
+  document.addEventListener("visibilitychange", () => {
+    if (!document.hidden) return;
+    streamSlot = null;
+    waiting.abort();
+    hiding.abort();
+  }, { signal: hiding.signal });
+  return new Promise((resolve) => {
+    const holdSlot = () => {
+      if (waiting.signal.aborted) return null;
+      waiting.abort();
+      resolve();
+      return release;
+    };
+    for (let slot = 0; slot < MAX_STREAMING_WINDOW_COUNT; slot++) {
+      // The requests for the other slots are aborted, and therefore reject.
+      navigator.locks.request(`stream-${slot}`, { signal: waiting.signal }, holdSlot).catch(() => {});
+    }
+  });
+}
+
+function streamResults(api, intersection, signal, handleResult, newestFrame) {
   // EventSource cannot send an Authorization header, so the events are parsed here.
   async function followReplica({ url }) {
     let eventFrame = -1;
@@ -32,10 +56,10 @@ async function streamResults(api, intersection, signal, handleResult) {
   }
 
   intersection.sector.replicas.forEach(followReplica);
-  if (!signal.aborted) await new Promise((resolve) => signal.addEventListener("abort", resolve));
 }
 
 async function pollResults(api, intersection, signal, handleResult, estimateNewestFrame) {
+  await sleepFor(POLL_INTERVAL_MS);
   for (let nextFrame = 0; !signal.aborted; await sleepFor(POLL_INTERVAL_MS)) {
     const lastFrame = estimateNewestFrame();
     if (lastFrame < nextFrame) continue;
@@ -47,11 +71,15 @@ async function pollResults(api, intersection, signal, handleResult, estimateNewe
   }
 }
 
-/** Call handleResult in increasing frame order, once per frame, until signal aborts. */
+/** Call handleResult in increasing frame order, once per frame, until signal aborts. Polls without a slot. */
 export async function subscribeToResults(api, intersection, signal, handleResult, estimateNewestFrame) {
-  for (let slot = 0; slot < MAX_STREAMING_WINDOW_COUNT && !signal.aborted; slot++) {
-    await navigator.locks.request(`stream-${slot}`, { ifAvailable: true },
-      (lock) => lock && streamResults(api, intersection, signal, handleResult));
-  }
-  await pollResults(api, intersection, signal, handleResult, estimateNewestFrame);
+  const polling = new AbortController();
+  let newestFrame = -1;
+  pollResults(api, intersection, AbortSignal.any([signal, polling.signal]), (result) => {
+    newestFrame = result.frame;
+    handleResult(result);
+  }, estimateNewestFrame);
+  await (streamSlot ??= requestStreamSlot());
+  polling.abort();
+  streamResults(api, intersection, signal, handleResult, newestFrame);
 }

@@ -49,19 +49,28 @@ async function selectRemovedIntersection(id) {
   const sector = site.sectors.find((item) => item.id === route?.sector);
   if (!sector || !route.is_removed || id !== requestedId || view.isLive) return;
   setText("selection-error", "This intersection was removed, so it has only saved frames.");
-  view.showIntersection(site, { id, name: `Intersection ${id} (removed)`, poles: [], sector });
+  view.showIntersection(site, { id, name: `Intersection ${id} (removed)`, poles: [], sector, isRemoved: true });
 }
 
 function getConnectedUrl() {
   return monitor.pollers.find((poller) => poller.newest)?.url ?? "";
 }
 
-function adoptSite(selectedId) {
+function adoptSite() {
   site = monitor.site;
   document.title = `${site.name} · polefuse`;
   setText("site-name", site.name);
   map.setSite(site);
-  selectIntersection(selectedId);
+}
+
+/** Keep the displayed intersection, unless site has just removed it or added the requested one. */
+function refreshSelection() {
+  const { intersection } = view.feed;
+  const sector = site.sectors.find(({ id }) => id === intersection.sector.id);
+  if (site.intersections.has(requestedId)) selectIntersection(requestedId);
+  else if (site.intersections.has(intersection.id)) view.showIntersection(site, site.intersections.get(intersection.id));
+  else if (intersection.isRemoved && sector) view.showIntersection(site, { ...intersection, sector });
+  else selectIntersection(intersection.id);
 }
 
 function applyFragment({ token, intersection, frame }) {
@@ -72,12 +81,15 @@ function applyFragment({ token, intersection, frame }) {
 }
 
 function renderCity() {
-  if (site !== monitor.site) adoptSite(requestedId ?? view.feed.intersection.id);
+  if (site !== monitor.site) {
+    adoptSite();
+    refreshSelection();
+  }
   const { pollers } = monitor;
-  renderNodes(pollers);
+  const sectors = summarizeSectors(site, pollers);
+  renderNodes(pollers, sectors);
   if (pollers.every((poller) => poller.connection === "connecting")) return;
   const selected = view.feed.intersection;
-  const sectors = summarizeSectors(site, pollers);
   const latencyCounts = sumHistograms(sectors.map((sector) => sector.latencyCounts));
   ranking = rankIntersections(sectors);
   view.setSectorSummary(sectors.find(({ id }) => id === selected.sector.id));
@@ -90,7 +102,8 @@ function renderCity() {
 }
 
 const initialFragment = readFragment();
-adoptSite(initialFragment.intersection);
+adoptSite();
+selectIntersection(initialFragment.intersection);
 view.showFrame(initialFragment.frame);
 bindControls(view);
 addEventListener("hashchange", ({ newURL }) => applyFragment(readFragment(newURL)));

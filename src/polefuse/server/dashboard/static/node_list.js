@@ -34,8 +34,9 @@ export function listProblems(status) {
   ].filter(Boolean);
 }
 
-function listUsage({ newest, oldest }) {
-  const primaryCount = newest.sectors.filter(({ state }) => state.is_owner && state.replica.is_ready).length;
+function listUsage({ node, newest, oldest }, primaryNodes) {
+  const primaryCount = newest.sectors.filter(({ id, state }) =>
+    primaryNodes.get(id) === node.id && state.replica.is_ready).length;
   const elapsedS = newest.uptime_seconds - oldest.uptime_seconds;
   return [
     `primary of ${primaryCount}/${newest.sectors.length}`,
@@ -45,22 +46,23 @@ function listUsage({ newest, oldest }) {
   ].filter(Boolean);
 }
 
-function classifyNode(poller) {
+function classifyNode(poller, primaryNodes) {
   const { connection, newest, node } = poller;
   if (!newest) {
     const state = connection === "connecting" ? "pending" : "offline";
     return { state, label: connection, detail: node.urls[0] };
   }
   const problems = listProblems(newest);
-  const detail = [...problems, ...listUsage(poller)].join(" · ");
+  const detail = [...problems, ...listUsage(poller, primaryNodes)].join(" · ");
   if (!newest.is_ready) return { state: "abstain", label: "not ready", detail };
   if (problems.length) return { state: "degraded", label: "degraded", detail };
   return { state: "ok", label: node.drained ? "drained" : "ready", detail };
 }
 
-export function renderNodes(pollers) {
+export function renderNodes(pollers, sectorSummaries) {
+  const primaryNodes = new Map(sectorSummaries.map(({ id, primaryNode }) => [id, primaryNode]));
   const items = pollers
-    .map((poller) => ({ ...poller.node, ...classifyNode(poller) }))
+    .map((poller) => ({ ...poller.node, ...classifyNode(poller, primaryNodes) }))
     .sort((first, second) => STATES.indexOf(second.state) - STATES.indexOf(first.state));
   updateRows(getElement("nodes"), "div", items, fillStatusRow);
 }

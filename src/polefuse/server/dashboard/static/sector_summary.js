@@ -65,7 +65,10 @@ function summarizeSector(sector, replicas) {
     sector,
     current,
     newestFrame: current && getFrame(current),
-    firstRetainedFrame: current?.newest.state.replica.first_retained_frame,
+    lastSavedFrame: Math.max(0, ...replicas.map(getFrame)),
+    firstRetainedFrame: (current ?? replicas[0])?.newest.state.replica.first_retained_frame,
+    // The statuses are of different instants, so two of them can each claim the sector.
+    primaryNode: current?.newest.state.replica.owner_node,
     uplink: computeUplink(sources, current),
     lateFraction: computeLateFraction(histograms),
     poleFaults: collectPoleFaults(readyReplicas),
