@@ -138,14 +138,12 @@ def _preload_package():
     import polefuse.cli
     from polefuse.codec.bundle import load_bundle
     from polefuse.native.calls import cache_result_types
-    from polefuse.sector.warm_up import compile_kernels
-    from polefuse.server.runtime.network_warm_up import compile_network_kernels
+    from polefuse.server.runtime.compilation import load_node_kernels
 
     for module in pkgutil.iter_modules(polefuse.cli.__path__, "polefuse.cli."):
         importlib.import_module(module.name)
     cache_result_types()
-    compile_kernels(load_bundle("compact"))
-    compile_network_kernels()
+    load_node_kernels(load_bundle("compact"), "marginal", report_progress=lambda _: None)
     gc.freeze()
 
 
