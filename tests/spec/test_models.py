@@ -82,5 +82,6 @@ def test_readme_maps_every_safeguard_to_an_existing_function():
     rows = re.findall(r"^\| `(\w+)` \|.*\| `(\w+\.py):(\w+)` \|", readme, re.MULTILINE)
     assert {row[0] for row in rows} == {check.removed for check in CHECKS if check.removed}
     for safeguard, file_name, function in rows:
-        source = (REPOSITORY / "src" / "polefuse" / "replication" / file_name).read_text()
+        packages = (REPOSITORY / "src" / "polefuse" / name for name in ("replication", "storage"))
+        source = "".join(path.read_text() for item in packages for path in item.rglob(file_name))
         assert f"def {function}(" in source, f"{safeguard}: {file_name} has no {function}"
