@@ -19,7 +19,6 @@ from tests.support.fusion.detection_sweep import (
     ERROR_LIMITS,
     DisagreeingSite,
     check_site,
-    measure_bus_size,
 )
 from tests.support.fusion.signal_traffic import RoadUser
 from tests.support.known_issues import mark_known_issue
@@ -144,12 +143,6 @@ def test_frequent_second_box_duplicates_no_pedestrian():
 
     users = [RoadUser(PEDESTRIAN, 1, 0, create_path(-20 + y_m * 1j, 1.4)) for y_m in (-8, 0, 8)]
     check_site(DisagreeingSite(Case(noise_m=0.15), users, add_boxes))
-
-
-@mark_known_issue("a token has no width without a length")
-@pytest.mark.parametrize("first_fields", [{"width_m": 4}, {}])
-def test_oversize_width_without_a_length_is_published(first_fields):
-    assert measure_bus_size(first_fields, {"width_m": 4}) == pytest.approx([12, 4], rel=0.15)
 
 
 @mark_known_issue("a 2 Hz sensor with misses gives too few images of some road users")

@@ -54,6 +54,7 @@ DETECTION_TOKEN_WIDTH: Final = SCORE_COUNT + 2
 DEFAULT_SIGMA_TERMS: Final = np.array([[0.1, 0.02], [0.1, 0.008]])
 # [length or width, class]: the typical size.
 CLASS_SIZES_M: Final = np.array([[4.5, 8.0, 12.0, 1.8, 0.6], [1.8, 2.5, 2.55, 0.6, 0.6]])
+_UNUSUAL_WIDTH_LOG_RATIO: Final = 0.2
 # Group i + 1 has the modality mask, the presence of a heading and the presence of a size of row i.
 # Any sensor that measures no radial speed counts as a camera.
 DETECTION_GROUPS: Final = tuple(
@@ -65,6 +66,19 @@ def compute_default_variances(positions_m: NDArray[np.complex128]) -> NDArray[np
     """Return [detection, axis]: the variances that a token states its own relative to."""
     offsets_m, slopes = DEFAULT_SIGMA_TERMS.T
     return np.asarray((offsets_m + np.abs(positions_m)[:, None] * slopes) ** 2)
+
+
+def _complete_sizes(detections: Detections) -> NDArray[np.float64]:
+    """Return [detection, length or width] in metres. A token has both dimensions or neither.
+
+    A typical length dilutes the lengths that other sensors measure, so only an unusual width is
+    worth one.
+    """
+    sizes_m = np.column_stack([detections["length_m"], detections["width_m"]])
+    typical_m = CLASS_SIZES_M.T[detections["class_index"]]
+    is_unusual = np.abs(np.log(sizes_m[:, 1] / typical_m[:, 1])) > _UNUSUAL_WIDTH_LOG_RATIO
+    has_size = np.isfinite(sizes_m[:, 0]) | is_unusual
+    return np.where(np.isnan(sizes_m) & has_size[:, None], typical_m, sizes_m)
 
 
 def build_detection_tokens(detections: Detections, object_log_odds: float) -> NDArray[np.float16]:
@@ -80,11 +94,7 @@ def build_detection_tokens(detections: Detections, object_log_odds: float) -> ND
     values[:, [RADIAL_NOISE_SCORE, TANGENTIAL_NOISE_SCORE]] = np.log(noise_factors)
     values[:, OBJECTNESS_SCORE] = detections["log_odds"] - object_log_odds
     values[:, FIRST_CLASS_SCORE:LENGTH_SCORE] = detections["class_log_likelihood"]
-    values[:, LENGTH_SCORE] = np.log(detections["length_m"])
-    # A token has both dimensions or neither. Unlike lengths, widths vary little within a class.
-    widths_m, typical_m = detections["width_m"], CLASS_SIZES_M[1, detections["class_index"]]
-    values[:, WIDTH_SCORE] = np.log(np.where(np.isnan(widths_m), typical_m, widths_m))
-    values[np.isnan(detections["length_m"]), WIDTH_SCORE] = np.nan
+    values[:, [LENGTH_SCORE, WIDTH_SCORE]] = np.log(_complete_sizes(detections))
     is_present = np.isfinite(values)
     modality_indices = is_present[:, SPEED_SCORE] * (1 + detections["is_radar"])
     has_size = is_present[:, LENGTH_SCORE] & is_present[:, WIDTH_SCORE]

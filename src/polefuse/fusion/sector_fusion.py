@@ -24,6 +24,7 @@ from polefuse.fusion.slots import (
     RecordArray,
 )
 from polefuse.fusion.unsent_objects import mark_unsent_objects
+from polefuse.fusion.vehicle_boxes.correction import BoxCorrector
 from polefuse.fusion.view import fill_slot_view
 from polefuse.fusion.workspace import allocate_workspace
 from polefuse.results.tables import HazardTable, ObjectTable
@@ -74,6 +75,10 @@ class SectorFusion:
         self.pairs: RecordArray = np.zeros(0, PAIR_DTYPE)
         self.pair_features: RecordArray = np.zeros(0, PAIR_FEATURE_DTYPE)
         self._pair_frame = -1
+        self.box_corrector: BoxCorrector | None = None
+        if parameters[0]["reads_detections"]:
+            counts = layout.intersection_count, self.slot_count
+            self.box_corrector = BoxCorrector(workspace.poles, *counts)
 
     @property
     def slots(self) -> SlotView:
@@ -142,6 +147,15 @@ class SectorFusion:
             token_lags_s = np.zeros(len(pole_rows), np.float32)
         if len(token_lags_s) != len(pole_rows):
             raise ValueError("pole_rows and token_lags_s have different lengths")
+        if self.box_corrector:
+            slots, frames = (
+                self.table.slots[: self._counters["slot_limit"]],
+                (self.newest_frame, frame),
+            )
+            ages_s = view_ages_s[pole_rows] + token_lags_s
+            measurements = self.box_corrector.correct_batch(
+                slots, frames, pole_rows, measurements, ages_s
+            )
         reference, batch = self._reference, (pole_rows, token_indices, measurements)
         self.object_ids.start_frame(frame)
         frame_count = frame - self.newest_frame

@@ -22,7 +22,7 @@ UNKNOWN_LABEL_WARNING: Final = (
 _LIKELY_SCORE: Final = 0.5
 _MOTORCYCLE_SIZE_M: Final = (2.1, 0.8)
 # A pedestrian's centre cannot be nearer than this to that of a two-wheeler.
-_TWO_WHEELER_RADIUS_M: Final = 0.5
+_TWO_WHEELER_RADIUS_M: Final = 0.6
 # A rider's box ends above the ground, so a camera projects it beyond the two-wheeler. The limits
 # are across the line of sight, and along it as a share of the range.
 _MAX_RIDER_OFFSET_M: Final = 0.7

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from polefuse.codec.bundle import BUILT_IN_NAMES, ModelBundle, load_bundle
+from polefuse.codec.bundle import BUILT_IN_NAMES, DETECTION_BUNDLE_NAME, ModelBundle, load_bundle
 from polefuse.codec.decoding import decode_measurements
 from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
@@ -58,7 +58,7 @@ def compile_fusion() -> None:
     columns: dict[str, Any] = {name: np.zeros(0, np.float32) for name in Measurements._fields}
     columns |= {name: np.zeros((0, size), np.float32) for name, size in _MEASUREMENT_WIDTHS.items()}
     columns["modalities"] = np.zeros((0, len(MODALITY_NAMES)), np.bool_)
-    fusion = SectorFusion(_build_layout(), load_bundle(BUILT_IN_NAMES[0]))
+    fusion = SectorFusion(_build_layout(), load_bundle(DETECTION_BUNDLE_NAME))
     fusion.fuse_frame(0, _NO_INDICES, _NO_INDICES, Measurements(**columns))
 
 

@@ -1,0 +1,167 @@
+"""Rewrites the measurements of detected vehicles. docs/internals/fusion.md has the method."""
+
+import math
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.codec.measurements import Measurements
+from polefuse.constants import CYCLIST, FRAME_PERIOD_S, MAX_POLES_PER_INTERSECTION
+from polefuse.fusion.interface import NO_SLOT
+from polefuse.fusion.slots import Record, RecordArray
+from polefuse.fusion.vehicle_boxes.boxes import (
+    add_variance,
+    find_axis,
+    get_velocity,
+    is_vehicle_slot,
+    list_boxes,
+    predict_centre,
+    write_box,
+)
+from polefuse.fusion.vehicle_boxes.evidence import (
+    EVIDENCE_DTYPE,
+    SAMPLE_DTYPE,
+    add_slot_evidence,
+    update_estimates,
+)
+from polefuse.fusion.vehicle_boxes.reference_points import (
+    CENTRE,
+    compute_centre_offset,
+    move_to_centre,
+)
+from polefuse.jit import internal_kernel, kernel
+
+_GATE_MARGIN_M: Final = 1.0  # beyond half of a slot's length
+_MAX_PARTIAL_LENGTH_SHARE: Final = 0.7
+# A delay lasts for many images, which the filter would otherwise average.
+_JITTER_VARIANCE_FACTOR: Final = 4.0
+# The pole sends a dimension that its detector lacks as the typical one of the class.
+_TYPICAL_LOG_RATIO: Final = 0.03
+_UNUSUAL_LOG_RATIO: Final = 0.15
+
+
+@internal_kernel
+def _get_size(slot: Record) -> complex:
+    return complex(slot.estimate.length_m, slot.estimate.width_m)
+
+
+@internal_kernel
+def _offer_slot(box: Record, slot: Record, slot_index: int, point: int, elapsed_s: float) -> None:
+    """Make slot the box's, if it explains the box better than any earlier one."""
+    centre_m = predict_centre(slot, elapsed_s)
+    is_comparable = box.is_cyclist == (slot.estimate.class_index == CYCLIST)
+    if is_comparable and abs(box.position_m - centre_m) < slot.estimate.length_m + _GATE_MARGIN_M:
+        offset_m = compute_centre_offset(box, point, find_axis(slot), _get_size(slot), centre_m)
+        distance_m = abs(box.position_m + offset_m - centre_m)
+        if distance_m < min(box.slot_distance_m, slot.estimate.length_m / 2 + _GATE_MARGIN_M):
+            box.slot_index, box.slot_distance_m = slot_index, distance_m
+
+
+@internal_kernel
+def _correct_box(
+    box: Record, slots: RecordArray, point: int, jitter_s: float, elapsed_s: float
+) -> bool:
+    """Return whether the box has changed."""
+    axis, size_m, centre_m, mean_m2 = box.axis, box.typical_size_m, box.position_m, box.mean_m2
+    if box.slot_index != NO_SLOT:
+        slot = slots[box.slot_index]
+        axis = find_axis(slot) if find_axis(slot) != 0 else axis
+        size_m, centre_m = _get_size(slot), predict_centre(slot, elapsed_s)
+        # A part of a vehicle can lie anywhere along its body.
+        if axis != 0 and 0 < box.length_m < _MAX_PARTIAL_LENGTH_SHARE * size_m.real:
+            add_variance(box, axis, (size_m.real - box.length_m) ** 2)
+        speed_m_s = abs(get_velocity(slot))
+        if speed_m_s > 0:
+            variance_m2 = _JITTER_VARIANCE_FACTOR * (jitter_s * speed_m_s) ** 2
+            add_variance(box, get_velocity(slot) / speed_m_s, variance_m2)
+    if point != CENTRE and box.is_flat:
+        move_to_centre(box, point, axis, size_m, centre_m)
+    return bool(box.mean_m2 != mean_m2)
+
+
+@internal_kernel
+def _remove_placeholder(
+    box: Record, measurements: Measurements, size_variances: NDArray[np.float32]
+) -> None:
+    """Ignore a typical dimension beside an unusual one. A true one agrees with the prior."""
+    row, typical_m = box.batch_row, box.typical_size_m
+    size_m = measurements.size_m[row]
+    ratios = abs(math.log(size_m[0] / typical_m.real)), abs(math.log(size_m[1] / typical_m.imag))
+    for axis in range(2):
+        if ratios[axis] < _TYPICAL_LOG_RATIO and ratios[1 - axis] > _UNUSUAL_LOG_RATIO:
+            size_variances[row, axis] = math.inf
+
+
+@kernel
+def _correct_batch(
+    state: tuple[RecordArray, RecordArray, RecordArray, NDArray[np.int64]],
+    slots: RecordArray,
+    frame: int,
+    elapsed_s: float,
+    pole_rows: NDArray[np.int64],
+    measurements: Measurements,
+    ages_s: NDArray[np.float32],
+) -> tuple[NDArray[np.float32], NDArray[np.float32], NDArray[np.float32]]:
+    """Return the corrected position_xy_m, position_covariance_m2 and size_variance_m2."""
+    evidence, samples, poles, members = state
+    boxes, offsets = list_boxes(poles, len(evidence), pole_rows, measurements, ages_s)
+    for index, slot in enumerate(slots):
+        if is_vehicle_slot(slot):
+            own = evidence[slot.intersection_row]
+            nearby = boxes[offsets[slot.intersection_row] : offsets[slot.intersection_row + 1]]
+            add_slot_evidence(own, samples[index], slot, nearby, (poles, members), frame, elapsed_s)
+            for box in nearby:
+                age_s = box.age_s + poles[box.pole_row].latency_s
+                _offer_slot(box, slot, index, own.reference_point, elapsed_s - age_s)
+    xy_m, covariances = (
+        measurements.position_xy_m.copy(),
+        measurements.position_covariance_m2.copy(),
+    )
+    size_variances = measurements.size_variance_m2.copy()
+    for row, own in enumerate(evidence):
+        update_estimates(own)
+        for box in boxes[offsets[row] : offsets[row + 1]]:
+            age_s = box.age_s + poles[box.pole_row].latency_s
+            jitter_s = own.jitters_s[members[box.pole_row]]
+            if _correct_box(box, slots, own.reference_point, jitter_s, elapsed_s - age_s):
+                write_box(box, xy_m, covariances)
+            if box.length_m:
+                _remove_placeholder(box, measurements, size_variances)
+    return xy_m, covariances, size_variances
+
+
+class BoxCorrector:
+    """What one sector has learned about its detectors' boxes.
+
+    Attributes:
+        evidence: [intersection], of EVIDENCE_DTYPE.
+    """
+
+    def __init__(self, poles: RecordArray, intersection_count: int, slot_count: int) -> None:
+        """poles are fusion's records, whose estimated poses apply as they change."""
+        rows = poles["intersection_row"]
+        self._members = np.tril(rows[:, None] == rows, -1).sum(axis=1)
+        self.evidence: RecordArray = np.zeros(intersection_count, EVIDENCE_DTYPE)
+        samples = np.zeros((slot_count, MAX_POLES_PER_INTERSECTION), SAMPLE_DTYPE)
+        self._state = self.evidence, samples, poles, self._members
+
+    def correct_batch(
+        self,
+        slots: RecordArray,
+        frames: tuple[int, int],
+        pole_rows: NDArray[np.int64],
+        measurements: Measurements,
+        ages_s: NDArray[np.float32],
+    ) -> Measurements:
+        """Return measurements whose vehicles are at their centres, with honest variances.
+
+        frames are that of the slots and that of the batch. ages_s is by batch row.
+        """
+        elapsed_s = FRAME_PERIOD_S * (frames[1] - frames[0])
+        xy_m, covariances, size_variances = _correct_batch(
+            self._state, slots, frames[1], elapsed_s, pole_rows, measurements, ages_s
+        )
+        return measurements._replace(
+            position_xy_m=xy_m, position_covariance_m2=covariances, size_variance_m2=size_variances
+        )
