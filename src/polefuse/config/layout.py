@@ -25,6 +25,7 @@ class SectorLayout:
     pole_intersection_rows: NDArray[np.int64]  # [pole]
     pole_xy_m: NDArray[np.float64]  # [pole, 2], sector coordinates
     pole_heading_rad: NDArray[np.float64]  # [pole], anticlockwise from east
+    pole_latency_s: NDArray[np.float64] | float = 0.0  # [pole], that it does not report
 
     @property
     def intersection_count(self) -> int:
