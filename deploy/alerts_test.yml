@@ -35,6 +35,7 @@ tests:
       - {series: 'up{job="polefuse-ntcip", instance="d"}', values: 0x120}
       - {series: 'polefuse_controller_writing{intersection="1", controller="x"}', values: 1x120}
       - {series: 'polefuse_controller_fail_safe{intersection="1", controller="x"}', values: 1x120}
+      - {series: 'polefuse_controller_unobserved_zones{intersection="1", controller="x"}', values: 3x120}
     promql_expr_test:
       - expr: *firing
         eval_time: 2h
@@ -44,3 +45,4 @@ tests:
           - {labels: '{alertname="PolefuseCertificateExpiring", instance="a"}', value: 1}
           - {labels: '{alertname="PolefuseAdapterDown", instance="d"}', value: 1}
           - {labels: '{alertname="PolefuseControllerNotDriven"}', value: 1}
+          - {labels: '{alertname="PolefuseZonesUnobserved"}', value: 1}

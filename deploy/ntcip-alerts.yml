@@ -14,3 +14,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Controller {{ $labels.controller }} accepts no writes to {{ $labels.groups }}, or gets only fail-safe calls"
+      - alert: PolefuseZonesUnobserved
+        expr: min by (intersection, controller, groups) (polefuse_controller_unobserved_zones) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} zones of controller {{ $labels.controller }} call constantly, because no working pole is known to observe them"

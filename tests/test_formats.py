@@ -30,6 +30,7 @@ from polefuse.results.packing import pack_outcome
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import split_outcome
 from polefuse.sector import frame_plan
+from polefuse.sector.coverage.handover import MapMessage
 from polefuse.sector.relay import RelayMessage
 from polefuse.sector.settings import SectorSettings
 from polefuse.server.configuration.gossip import GossipMessage
@@ -120,7 +121,7 @@ FORMATS = {
     f"pole protocol {POLE_PROTOCOL_VERSION}": sample_pole_protocol,
     f"peer protocol {PEER_PROTOCOL_VERSION}": lambda: [
         describe_types(messages.Message, RelayMessage, SectorSettings, Configuration, Vote),
-        describe_types(GossipMessage),
+        describe_types(GossipMessage, MapMessage),
         # Replicas exchange plans and outcomes, and relay the plaintext of what poles send.
         [frame_plan.FORMAT_VERSION, rows.FORMAT_VERSION, RELAYED_POLE_VERSION],
     ],

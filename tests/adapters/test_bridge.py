@@ -13,6 +13,9 @@ from msgspec.structs import replace
 
 from polefuse.adapters.mqtt import BridgeSettings, publish_results
 from polefuse.adapters.outbox import Outbox
+from polefuse.cli.mqtt import run_command
+from polefuse.errors import InputError
+from polefuse.results.schema import ImpairedPole, UnobservedArea
 from tests.support.adapters.fixtures import build_client, build_object, build_result, run_program
 from tests.support.adapters.protocol_limits import (
     HOST,
@@ -80,6 +83,73 @@ def test_result_that_may_lack_objects_has_its_own_status(
         port, lambda _: replace(build_result(objects), is_incomplete=is_incomplete)
     )
     assert status == expected
+
+
+def test_coverage_precedes_the_incomplete_status_and_follows_each_change(port):
+    def build_event(frame):
+        area = UnobservedArea([], [(0, 0, 2 + 2 * (frame >= 10), 2)])
+        poles = [ImpairedPole(3, "silent")]
+        return replace(
+            build_result([]), is_incomplete=True, impaired_poles=poles, unobserved_area_m=area
+        )
+
+    async def read_messages():
+        async with run_bridge(port, build_event) as messages:
+            selected = (item async for item in messages if item[0] != "bridge")
+            return [await anext(selected) for _ in range(4)]
+
+    topics, payloads = zip(*asyncio.run(read_messages()), strict=True)
+    assert topics == ("0/status", "0/coverage", "0/status", "0/coverage")
+    assert payloads[::2] == (b"unavailable", b"incomplete")
+    for east_m, payload in zip((2, 4), payloads[1::2], strict=True):
+        assert json.loads(payload) == {
+            "impaired_poles": [{"pole": 3, "reason": "silent"}],
+            "unobserved_area_m": {"vehicles": [], "pedestrians": [[0, 0, east_m, 2]]},
+        }
+
+
+def test_status_expires_before_a_paused_bridge_is_online_again(port):
+    pause_ends_s = []
+
+    def build_event(frame):
+        result = build_result([])
+        if frame == 10:
+            time.sleep(1.2)  # blocks the bridge's event loop
+            pause_ends_s.append(time.time())
+        return result
+
+    async def read_first_message_after_pause():
+        async with run_bridge(port, build_event) as messages:
+            async for message in messages:
+                if pause_ends_s:
+                    return message
+
+    assert asyncio.run(read_first_message_after_pause()) == ("0/status", b"unavailable")
+
+
+@pytest.mark.parametrize("setting", ["retain_available false", "max_qos 0"])
+def test_broker_that_refuses_the_will_is_explained(tmp_path, caplog, setting):
+    port, path = find_free_port(), tmp_path / "mosquitto.conf"
+    path.write_text(f"listener {port} {HOST}\nallow_anonymous true\n{setting}\n")
+
+    async def wait_for_warning():
+        settings = BridgeSettings(HOST, port, "test", 0.3, None, None, None)
+        bridge = asyncio.create_task(publish_results(build_client(None), [0], settings))
+        async with asyncio.timeout(30):
+            while "reconnecting" not in caplog.text:
+                await asyncio.sleep(0.1)
+        bridge.cancel()
+
+    with run_program("mosquitto", "-c", path):
+        wait_until(lambda: is_listening(port))
+        asyncio.run(wait_for_warning())
+    assert "must allow retained messages and QoS 1" in caplog.text
+
+
+@pytest.mark.parametrize("broker", ["127.0.0.1:1883", "mqtt://127.0.0.1", "[::1]:1883"])
+def test_broker_with_a_port_or_a_scheme_is_refused(broker):
+    with pytest.raises(InputError, match="give the port with --port"):
+        run_command([0], broker)
 
 
 def test_statuses_of_other_intersections_are_reset_before_the_bridge_is_online(port):

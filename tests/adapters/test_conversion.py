@@ -8,6 +8,7 @@ from polefuse.adapters.detectors import DetectorBank, load_controller_settings, 
 from polefuse.adapters.sdsm import SdsmEncoder
 from polefuse.config.topology import Centre
 from polefuse.errors import InputError
+from polefuse.results.schema import UnobservedArea
 from tests.support.adapters.fixtures import build_object, build_result
 
 CONTROLLER_PATH = Path(__file__).parents[2] / "examples/controller.toml"
@@ -55,6 +56,48 @@ def test_incomplete_result_ends_no_call():
     bank.add_result(build_result([build_object("pedestrian", 9, 9)], 5000), 5.0, 0)
     bank.add_result(msgspec.structs.replace(build_result([], 5100), is_incomplete=True), 5.1, 0.1)
     assert list(bank.get_group_bits(0.1).values()) == [0, 0, 8]
+
+
+@pytest.mark.parametrize(
+    ("area", "expected"),
+    [
+        (UnobservedArea([(6, -42, 42, -28)], []), [1, 0, 0]),
+        (UnobservedArea([(7, -42, 42, 42)], [(-42, -42, 42, 7)]), [0, 0, 0]),  # only edges
+        (UnobservedArea([], [(-42, -42, 42, 42)]), [0, 0, 8]),
+    ],
+)
+def test_only_unobserved_zones_fail_safe_and_the_others_follow_traffic(area, expected):
+    bank = DetectorBank(load_controller_settings(CONTROLLER_PATH))
+    bank.add_result(build_result([], 5000), 5.0, 0)
+    for time_s, objects in [(0.5, []), (1.2, [build_object("car", -3, 20)]), (1.3, [])]:
+        result = build_result(objects, round(5000 + 1000 * time_s))
+        result = msgspec.structs.replace(result, is_incomplete=True, unobserved_area_m=area)
+        bank.add_result(result, 5 + time_s, time_s)
+        bits = list(bank.get_group_bits(time_s).values())
+        assert bits == ([0, 0, 0] if time_s < 1 else [expected[0], 2 * len(objects), expected[2]])
+
+
+def test_ambiguous_objects_keep_the_call_of_a_pedestrian():
+    cyclist, replace = build_object("cyclist", 9, 9), msgspec.structs.replace
+    pedestrian = build_object("pedestrian", 9, 9.5, score=0.1, object_id=2)
+    cases = [
+        ([cyclist, pedestrian], 0, ["vru"]),
+        ([cyclist, replace(pedestrian, duplicate_of=1)], 8, ["vru", "vru"]),
+        ([replace(cyclist, score=0.2), replace(pedestrian, duplicate_of=1)], 0, None),
+        ([replace(cyclist, class_name="car", alternative_class="pedestrian")], 8, ["vru"]),
+    ]
+    for objects, expected_bits, expected_types in cases:
+        bank, result = (
+            DetectorBank(load_controller_settings(CONTROLLER_PATH)),
+            build_result(objects, 5000),
+        )
+        bank.add_result(result, 5.0, 0)
+        assert bank.get_group_bits(0)["pedestrian", 1] == expected_bits
+        message = SdsmEncoder(0.3).build_message(result, Centre(0, 0))
+        types = message and [
+            item["detObjCommon"]["objType"] for item in message["value"]["objects"]
+        ]
+        assert types == expected_types
 
 
 def test_two_files_cannot_write_one_detector_group(tmp_path):

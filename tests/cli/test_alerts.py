@@ -80,6 +80,7 @@ CONDITIONS = {
         [{"polefuse_dropped_datagrams_total{sector='0',reason='unauthenticated'}": "0+3000x300"}],
     ),
     "AdapterDown": (4, [{"up{job='polefuse-ntcip'}": "0x300"}]),
+    "ZonesUnobserved": (4, [{"polefuse_controller_unobserved_zones{controller='c'}": "2x300"}]),
     "ControllerNotDriven": (
         4,
         [

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from polefuse.constants import SECOND_NS
-from polefuse.results.packing import unpack_outcome
 from tests.support.known_issues import mark_known_issue
 from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser, list_pedestrians
 from tests.support.pole.omissions import list_missed_users
@@ -30,7 +29,7 @@ def list_flags_and_misses(cluster, scene, frame_count=250):
     for frame, packed in list(cluster.outcomes.items())[-frame_count:]:
         time_s = (cluster.settings.layout.get_capture_ns(frame) - START_NS) / SECOND_NS
         users = [user for user in scene(time_s) if abs(user.position_m) < 37]
-        if not (outcome := unpack_outcome(packed)).abstain_reasons[0]:
+        if not (outcome := cluster.read_outcome(packed)).abstain_reasons[0]:
             pairs.append((outcome.is_incomplete[0], bool(list_missed_users(outcome, users))))
     return pairs
 

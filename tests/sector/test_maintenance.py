@@ -198,7 +198,7 @@ def test_failover_at_a_survey_moves_the_objects_of_the_surveyed_pole(distance_m,
     assert counts["road_users"] > counts["missed"] and not counts["false"]
     assert counts["incomplete"] < 8
     for frame in sorted(cluster.outcomes)[-20:]:
-        outcome = unpack_outcome(cluster.outcomes[frame])
+        outcome = cluster.read_outcome(cluster.outcomes[frame])
         object_count = (outcome.objects.scores[: outcome.objects.offsets[1]] >= 0.5).sum()
         assert outcome.is_incomplete[0] or object_count == len(list_waiting_users(0))
 

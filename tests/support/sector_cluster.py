@@ -112,7 +112,10 @@ class Cluster:
         """Advance the time, and return the outcomes that were first decided meanwhile."""
         known_count = len(self.outcomes)
         self.run_until(self.now_ns + round(frame_count * FRAME_PERIOD_NS))
-        return [unpack_outcome(packed) for packed in list(self.outcomes.values())[known_count:]]
+        return list(map(self.read_outcome, list(self.outcomes.values())[known_count:]))
+
+    def read_outcome(self, packed):
+        return unpack_outcome(packed)
 
     def run_until(self, end_ns):
         while self._events[0][0] <= end_ns:

@@ -1,6 +1,7 @@
 """Detector zones, and the calls that results place on them."""
 
 import cmath
+import math
 from collections.abc import Container, Iterable, Sequence
 from pathlib import Path
 from typing import Annotated, Final, Literal
@@ -9,11 +10,13 @@ import numpy as np
 import shapely
 from msgspec import Meta
 
+from polefuse.adapters.ambiguity import list_possible_classes, select_objects
 from polefuse.adapters.site_clock import compute_age_s
 from polefuse.config.files import decode_toml, read_file
 from polefuse.config.site import Host, Id, Port, Record
 from polefuse.errors import InputError
-from polefuse.results.schema import DetectedObject, Result
+from polefuse.results.coverage import Rectangle
+from polefuse.results.schema import DetectedObject, Result, UnobservedArea
 
 DetectorKind = Literal["vehicle", "pedestrian"]
 # The actuation bits of each detector group. Bit 0 of group g is detector 8g - 7.
@@ -95,18 +98,27 @@ def _compute_group_bits(zones: Sequence[Zone], called_indices: Container[int]) -
 
 class _ZoneShape:
     def __init__(self, zone: Zone) -> None:
-        self._is_pedestrian = zone.kind == "pedestrian"
         self._polygon = shapely.Polygon(zone.polygon_m)
         self._bounds_m = self._polygon.bounds
         shapely.prepare(self._polygon)
 
+    def is_overlapped(self, rectangles: Iterable[Rectangle]) -> bool:
+        """Return whether one of rectangles shares more than an edge with the zone."""
+        west_m, south_m, east_m, north_m = self._bounds_m
+        return any(
+            west < east_m
+            and east > west_m
+            and south < north_m
+            and north > south_m
+            and shapely.clip_by_rect(self._polygon, west, south, east, north).area > 0
+            for west, south, east, north in rectangles
+        )
+
     def is_occupied(self, objects: Iterable[DetectedObject]) -> bool:
-        """Return whether a footprint of the zone's kind overlaps it. Cheap tests come first."""
+        """Return whether a footprint overlaps the zone. Cheap tests come first."""
         west_m, south_m, east_m, north_m = self._bounds_m
         candidates = []
         for item in objects:
-            if (item.class_name == "pedestrian") != self._is_pedestrian:
-                continue
             axis = cmath.rect(1, item.heading_rad)
             reach_x_m = (item.length_m * abs(axis.real) + item.width_m * abs(axis.imag)) / 2
             reach_y_m = (item.length_m * abs(axis.imag) + item.width_m * abs(axis.real)) / 2
@@ -126,38 +138,49 @@ def _build_footprint(item: DetectedObject, axis: complex) -> shapely.Polygon:
     return shapely.polygons(corners.view(np.float64).reshape(-1, 2))
 
 
+def _group_by_kind(objects: Iterable[DetectedObject]) -> dict[DetectorKind, list[DetectedObject]]:
+    groups: dict[DetectorKind, list[DetectedObject]] = {"vehicle": [], "pedestrian": []}
+    for item in objects:
+        for class_name in list_possible_classes(item):
+            groups["pedestrian" if class_name == "pedestrian" else "vehicle"].append(item)
+    return groups
+
+
 class DetectorBank:
-    """Calls the detectors whose zones are occupied, or all of them without a recent result."""
+    """Calls the detectors whose zones are occupied, or which no recent result has observed."""
 
     def __init__(self, settings: ControllerSettings) -> None:
         self._settings = settings
         self._shapes = list(map(_ZoneShape, settings.zones))
-        self._all_bits = _compute_group_bits(settings.zones, range(len(settings.zones)))
+        self._occupied: set[int] = set()  # zone indices
         self._bits = _compute_group_bits(settings.zones, ())
         # When the detectors in a group's mask began to call, until a write has carried that.
         self._held_calls: dict[tuple[tuple[DetectorKind, int], int], float] = {}
-        self._valid_until_s = -float("inf")
+        self._valid_until_s = [-math.inf] * len(settings.zones)
+        self._area = UnobservedArea([], [])
+        self._unobserved: set[int] = set()  # the zones that overlap _area
 
     def add_result(self, result: Result, unix_s: float, monotonic_s: float) -> None:
         """Update the occupancy, which is valid until fail_safe_s after result's capture.
 
-        An incomplete result cannot show that a zone is empty, so it ends no call, and does not
-        extend that time.
+        A result cannot show that a zone in its unobserved area is empty, so it does not end that
+        zone's call, or extend its time.
         """
         if result.status != "result":
             return
-        if not result.is_incomplete:
-            age_s = compute_age_s(result, unix_s)
-            self._valid_until_s = monotonic_s + self._settings.fail_safe_s - age_s
-        zones = self._settings.zones
-        objects = [item for item in result.objects if item.score >= self._settings.min_score]
-        occupied = {index for index, shape in enumerate(self._shapes) if shape.is_occupied(objects)}
-        bits = _compute_group_bits(zones, occupied)
+        zones, unobserved = self._settings.zones, self._find_unobserved_zones(result)
+        valid_until_s = monotonic_s + self._settings.fail_safe_s - compute_age_s(result, unix_s)
+        groups = _group_by_kind(select_objects(result, self._settings.min_score))
+        self._occupied &= unobserved
+        for index, shape in enumerate(self._shapes):
+            if index not in unobserved:
+                self._valid_until_s[index] = valid_until_s
+            if shape.is_occupied(groups[zones[index].kind]):
+                self._occupied.add(index)
+        bits = _compute_group_bits(zones, self._occupied)
         for key, previous in self._bits.items():
             if mask := bits[key] & ~previous:
                 self._held_calls[key, mask] = monotonic_s
-            if result.is_incomplete:
-                bits[key] |= previous
         self._bits = bits
 
     def release_calls(self, monotonic_s: float) -> None:
@@ -173,9 +196,26 @@ class DetectorBank:
             bits[key] |= mask
         return bits
 
-    def is_stale(self, monotonic_s: float) -> bool:
-        return monotonic_s >= self._valid_until_s
+    def list_fail_safe_zones(self, monotonic_s: float) -> list[int]:
+        """Return the indices of the zones that call because no recent result has observed them."""
+        return [index for index, end_s in enumerate(self._valid_until_s) if monotonic_s >= end_s]
 
     def get_group_bits(self, monotonic_s: float) -> GroupBits:
         """Return the bits of every group that has a configured detector."""
-        return self._all_bits if self.is_stale(monotonic_s) else self._bits
+        if monotonic_s < min(self._valid_until_s):
+            return self._bits
+        called = self._occupied.union(self.list_fail_safe_zones(monotonic_s))
+        return _compute_group_bits(self._settings.zones, called)
+
+    def _find_unobserved_zones(self, result: Result) -> set[int]:
+        if (area := result.get_unobserved_area()) != self._area:
+            rectangles = {"vehicle": area.vehicles, "pedestrian": area.pedestrians}
+            self._area, self._unobserved = (
+                area,
+                {
+                    index
+                    for index, zone in enumerate(self._settings.zones)
+                    if self._shapes[index].is_overlapped(rectangles[zone.kind])
+                },
+            )
+        return self._unobserved

@@ -46,7 +46,12 @@ class _FleetCollector(Collector):
         )
         fail_safe = GaugeMetricFamily(
             "polefuse_controller_fail_safe",
-            "Whether this process lacks a recent, complete result for the controller.",
+            "Whether all detectors call, because no recent result has observed a zone.",
+            labels=labels,
+        )
+        fail_safe_zones = GaugeMetricFamily(
+            "polefuse_controller_unobserved_zones",
+            "The zones that call because no recent result has observed them.",
             labels=labels,
         )
         for actuator in self._actuators:
@@ -55,7 +60,8 @@ class _FleetCollector(Collector):
             values = [str(settings.intersection), settings.address, groups]
             writing.add_metric(values, actuator.is_writing)
             fail_safe.add_metric(values, actuator.is_fail_safe)
-        yield from (writing, fail_safe)
+            fail_safe_zones.add_metric(values, len(actuator.list_fail_safe_zones()))
+        yield from (writing, fail_safe, fail_safe_zones)
 
 
 def _require_token(request: web.Request, token: str | None) -> None:

@@ -6,18 +6,18 @@ import secrets
 import ssl
 import sys
 import time
-from collections.abc import Sequence, Set
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
-from typing import Any, Final
+from typing import Any, Final, Self
 
 import aiomqtt
-import msgspec
 
 from polefuse.adapters.centres import CentreDirectory
 from polefuse.adapters.events import follow_intersection
+from polefuse.adapters.mqtt_topics import UNAVAILABLE, IntersectionTopics, Message
 from polefuse.adapters.outbox import Outbox
-from polefuse.adapters.sdsm import MAX_OBJECT_COUNT, MessageFormat, SdsmEncoder
+from polefuse.adapters.sdsm import MessageFormat
 from polefuse.adapters.site_clock import SiteClock, compute_age_s
 from polefuse.client import Client, Gap, Result
 
@@ -25,7 +25,6 @@ _RECONNECT_INTERVAL_S: Final = 1.0
 _HEARTBEAT_INTERVAL_S: Final = 0.5
 _KEEPALIVE_S: Final = 2
 _OPERATION_TIMEOUT_S: Final = 2.0
-_MAX_RESULT_AGE_S: Final = 1.0
 # A broker may discard a retained QoS 0 message at any time.
 _STATE_QOS: Final = 1
 
@@ -50,6 +49,19 @@ class _BrokerClient(aiomqtt.Client):
     aiomqtt queues only the descriptor, which may be invalid or another socket's by then.
     """
 
+    async def __aenter__(self) -> Self:
+        try:
+            await super().__aenter__()
+        except aiomqtt.MqttError as error:
+            # MQTT 3.1.1 has no return code for these causes, so a broker closes the connection.
+            if str(error) == "Operation timed out":
+                raise aiomqtt.MqttError(
+                    "it accepted the connection, but not the session; it must allow retained "
+                    "messages and QoS 1, and if it requires TLS, pass --broker-ca"
+                ) from None
+            raise
+        return self
+
     def _on_socket_register_write(self, client: Any, userdata: Any, sock: Any) -> None:
         def write_packets() -> None:
             try:
@@ -65,10 +77,6 @@ class _BrokerClient(aiomqtt.Client):
         self._loop.call_soon_threadsafe(register_writer)
 
 
-async def _publish_state(broker: aiomqtt.Client, topic: str, state: str) -> None:
-    await broker.publish(topic, state, _STATE_QOS, retain=True)
-
-
 async def _queue_events(
     client: Client, intersection: int, centres: CentreDirectory, outbox: Outbox
 ) -> None:
@@ -80,52 +88,57 @@ async def _queue_events(
                 outbox.add_event(intersection, None)
 
 
-def _select_status(result: Result, min_score: float) -> str:
-    object_count = sum(item.score >= min_score for item in result.objects)
-    is_incomplete = result.is_incomplete or object_count > MAX_OBJECT_COUNT
-    return "incomplete" if result.status == "result" and is_incomplete else result.status
+async def _publish_messages(broker: aiomqtt.Client, messages: Iterable[Message]) -> None:
+    """Publish messages in order, after those of earlier calls: gather queues a task for each."""
+    await asyncio.gather(
+        *(
+            broker.publish(topic, payload, _STATE_QOS if is_state else 0, retain=is_state)
+            for topic, payload, is_state in messages
+        )
+    )
 
 
 async def _publish_batches(
     broker: aiomqtt.Client,
     outbox: Outbox,
-    intersections: Sequence[int],
+    topics: Mapping[int, IntersectionTopics],
     settings: BridgeSettings,
     clock: SiteClock,
 ) -> None:
-    encoders = {
-        key: SdsmEncoder(settings.min_score, settings.message_format) for key in intersections
-    }
-    statuses = dict.fromkeys(encoders, "unavailable")
     while True:
-        batch, publications = await outbox.take_batch(), []
+        batch, messages = await outbox.take_batch(), []
         for intersection, event in batch:
-            topic, status, messages = f"{settings.topic_prefix}/{intersection}", "unavailable", []
-            if event and compute_age_s(event[0], clock.get_time_s()) < _MAX_RESULT_AGE_S:
-                status = _select_status(event[0], settings.min_score)
-                if message := encoders[intersection].build_message(*event):
-                    messages.append(broker.publish(f"{topic}/sdsm", msgspec.json.encode(message)))
-            if status != statuses[intersection]:
-                # `result` never precedes its own objects, nor outlasts the complete ones.
-                index = len(messages) if status == "result" else 0
-                messages.insert(index, _publish_state(broker, f"{topic}/status", status))
-                statuses[intersection] = status
-            publications += messages
+            if event:
+                age_s = compute_age_s(event[0], clock.get_time_s())
+                messages += topics[intersection].convert_result(*event, age_s, time.monotonic())
+            else:
+                messages += topics[intersection].mark_unavailable()
         start_s = time.monotonic()
-        await asyncio.gather(*publications)
+        await _publish_messages(broker, messages)
         # The answer to this request proves that the broker has read the batch. QoS 1 would prove it
         # too, but makes a broker keep old results for absent subscribers.
         await broker.unsubscribe(f"{settings.topic_prefix}/bridge")
         outbox.observe_batch(len(batch), time.monotonic() - start_s)
 
 
-async def _publish_heartbeats(broker: aiomqtt.Client, topic: str, outbox: Outbox) -> None:
+async def _publish_heartbeats(
+    broker: aiomqtt.Client,
+    topic: str,
+    outbox: Outbox,
+    intersections: Collection[IntersectionTopics],
+) -> None:
     """Repeat the bridge's state on topic, and raise MqttError when the connection has ended.
 
     A previous process's will can overwrite the retained state, and a broker's crash loses the will.
+    `online` vouches for every status, so those that have expired, as in a pause, change first.
     """
     while True:
-        await _publish_state(broker, topic, "congested" if outbox.is_congested else "online")
+        messages = [Message(topic, "congested")]
+        if not outbox.is_congested:
+            now_s = time.monotonic()
+            messages = [message for item in intersections for message in item.expire_status(now_s)]
+            messages.append(Message(topic, "online"))
+        await _publish_messages(broker, messages)
         await asyncio.sleep(_HEARTBEAT_INTERVAL_S)
 
 
@@ -139,7 +152,7 @@ async def _reset_statuses(broker: aiomqtt.Client, prefix: str, own_topics: Set[s
         topic = (await anext(broker.messages)).topic.value
         if topic.removeprefix(f"{prefix}/").removesuffix("/status").isdecimal():
             topics.add(topic)
-    await asyncio.gather(*(_publish_state(broker, topic, "unavailable") for topic in topics))
+    await _publish_messages(broker, (Message(topic, UNAVAILABLE) for topic in topics))
 
 
 async def _run_session(
@@ -164,13 +177,18 @@ async def _run_session(
         max_inflight_messages=0,
     ) as broker:
         broker.pending_calls_threshold = sys.maxsize  # Outbox limits them.
-        topics = {f"{settings.topic_prefix}/{key}/status" for key in intersections}
-        await _reset_statuses(broker, settings.topic_prefix, topics)
+        prefixes = {key: f"{settings.topic_prefix}/{key}" for key in intersections}
+        status_topics = {f"{prefix}/status" for prefix in prefixes.values()}
+        await _reset_statuses(broker, settings.topic_prefix, status_topics)
+        topics = {
+            key: IntersectionTopics(prefix, settings.min_score, settings.message_format)
+            for key, prefix in prefixes.items()
+        }
         outbox, centres = Outbox(), CentreDirectory(client)
         coroutines = [_queue_events(client, key, centres, outbox) for key in intersections]
-        coroutines.append(_publish_batches(broker, outbox, intersections, settings, clock))
+        coroutines.append(_publish_batches(broker, outbox, topics, settings, clock))
         coroutines.append(clock.follow_site(client, intersections))
-        coroutines.append(_publish_heartbeats(broker, will.topic, outbox))
+        coroutines.append(_publish_heartbeats(broker, will.topic, outbox, topics.values()))
         tasks = list(map(asyncio.create_task, coroutines))
         try:
             await asyncio.gather(*tasks)
@@ -180,10 +198,10 @@ async def _run_session(
             centres.close()
             # A broker discards the will when the client disconnects cleanly.
             with suppress(aiomqtt.MqttError):
-                await _publish_state(broker, will.topic, "offline")
+                await _publish_messages(broker, [Message(will.topic, "offline")])
                 # The next bridge may lack the permission to read them.
-                await asyncio.gather(
-                    *(_publish_state(broker, key, "unavailable") for key in topics)
+                await _publish_messages(
+                    broker, (Message(key, UNAVAILABLE) for key in status_topics)
                 )
 
 

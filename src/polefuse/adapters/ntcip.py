@@ -8,7 +8,7 @@ from collections.abc import AsyncIterable, Callable
 from typing import Final
 
 from polefuse.adapters.controller_link import ControllerLink, Write
-from polefuse.adapters.detectors import ControllerSettings, DetectorBank, GroupBits
+from polefuse.adapters.detectors import ControllerSettings, DetectorBank, GroupBits, Zone
 from polefuse.results.schema import Result
 
 # A controller clears the bits after its backup time without a write; the smallest value is 1 s.
@@ -60,8 +60,13 @@ class DetectorActuator:
 
     @property
     def is_fail_safe(self) -> bool:
-        """Whether all detectors must call, for lack of a recent and complete result."""
-        return self._bank.is_stale(time.monotonic())
+        """Whether all detectors must call, because no recent result has observed a zone."""
+        return len(self.list_fail_safe_zones()) == len(self.settings.zones)
+
+    def list_fail_safe_zones(self) -> list[Zone]:
+        """Return the zones that must call, because no recent result has observed them."""
+        indices = self._bank.list_fail_safe_zones(time.monotonic())
+        return [self.settings.zones[index] for index in indices]
 
     def suspend_writes(self, duration_s: float) -> None:
         """Leave the controller to another process for duration_s."""
@@ -140,18 +145,22 @@ class DetectorActuator:
             self._error = error
 
     async def _follow_results(self, events: AsyncIterable[object]) -> None:
-        was_fail_safe = None
+        logged_zones = None
         async for event in events:
             if isinstance(event, Result):
                 self._bank.add_result(event, self._get_time_s(), now_s := time.monotonic())
                 if self._write and self._bank.get_held_bits(now_s) != self._write.bits:
                     self._changed.set()
-            if was_fail_safe != (was_fail_safe := self.is_fail_safe):
-                self._log_change(
-                    "has no recent, complete result: all detectors call"
-                    if was_fail_safe
-                    else "follows results"
-                )
+            if logged_zones != (logged_zones := self.list_fail_safe_zones()):
+                self._log_change(self._describe_calls(logged_zones))
+
+    def _describe_calls(self, fail_safe_zones: list[Zone]) -> str:
+        if not fail_safe_zones:
+            return "follows results"
+        if len(fail_safe_zones) == len(self.settings.zones):
+            return "has no recent result that observes a zone: all detectors call"
+        names = ", ".join(dict.fromkeys(f"{zone.kind} {zone.detector}" for zone in fail_safe_zones))
+        return f"follows results, but these detectors call because nobody observes a zone: {names}"
 
     def _log_change(self, text: str) -> None:
         _logger.warning("controller %s %s", self.settings.address, text)

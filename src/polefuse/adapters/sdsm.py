@@ -7,10 +7,12 @@ from datetime import UTC, datetime
 from enum import StrEnum
 from typing import Any, Final
 
+from polefuse.adapters.ambiguity import list_possible_classes, select_objects
 from polefuse.config.topology import Centre
 from polefuse.results.schema import DetectedObject, Result
 
 _MESSAGE_ID: Final = 41
+_VULNERABLE_CLASSES: Final = frozenset(("cyclist", "pedestrian"))
 _MESSAGE_COUNT_MODULUS: Final = 128
 _OBJECT_ID_MODULUS: Final = 2**16
 MAX_OBJECT_COUNT: Final = 256
@@ -56,7 +58,9 @@ def _convert_object(item: DetectedObject, object_id: int) -> dict[str, Any]:
     heading_turns = 0.25 - heading_rad / math.tau
     speed_steps = round(speed_m_s / _SPEED_STEP_M_S)
     return {
-        "objType": "vru" if item.class_name in ("cyclist", "pedestrian") else "vehicle",
+        "objType": "vehicle"
+        if _VULNERABLE_CLASSES.isdisjoint(list_possible_classes(item))
+        else "vru",
         "objTypeCfd": max(1, round(100 * item.score)),  # 0 means unknown
         "objectID": object_id,
         "measurementTime": 0,
@@ -93,8 +97,8 @@ class SdsmEncoder:
     def build_message(self, result: Result, centre: Centre) -> dict[str, Any] | None:
         """Return the MessageFrame of result, or None: the standard requires at least one object."""
         self._assign_short_ids(result)
-        objects = sorted(result.objects, key=lambda item: -item.score)[:MAX_OBJECT_COUNT]
-        if not (objects := [item for item in objects if item.score >= self._min_score]):
+        objects = sorted(select_objects(result, self._min_score), key=lambda item: -item.score)
+        if not (objects := objects[:MAX_OBJECT_COUNT]):
             return None
         message = {
             "msgCnt": next(self._message_counter) % _MESSAGE_COUNT_MODULUS,

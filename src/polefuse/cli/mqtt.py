@@ -53,6 +53,8 @@ def run_command(
         raise InputError(
             f"--topic-prefix {topic_prefix!r} must not contain + or #, or start with $"
         )
+    if "/" in host or host.count(":") == 1 or host.startswith("["):
+        raise InputError(f"--broker {host!r} must be only a host; give the port with --port")
     validate_host(host, "--broker")
     tls_context = load_client_tls(broker_ca) if broker_ca else None
     password = os.environ.get("POLEFUSE_MQTT_PASSWORD")

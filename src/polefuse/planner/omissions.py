@@ -83,15 +83,15 @@ def _match_object(candidate: Record, objects: ObjectTable, intersection_row: int
 
 
 @kernel
-def _mark_omissions(
+def _find_omissions(
     candidates: Records,
     frame: int,
     coverage: Coverage,
     pole_weights: NDArray[np.float32],
     intersection_rows: NDArray[np.int64],
     objects: ObjectTable,
-    is_incomplete: NDArray[np.bool_],
-) -> None:
+) -> NDArray[np.bool_]:
+    has_omission = np.zeros(len(intersection_rows), np.bool_)
     for pole, row in enumerate(intersection_rows):
         for index, candidate in enumerate(candidates[pole]):
             candidate["is_present"] &= not coverage.absent_tokens[pole, index]
@@ -102,7 +102,8 @@ def _mark_omissions(
             has_stood = candidate["token_frame"] - candidate["first_frame"] >= _STANDING_FRAMES
             is_reported = candidate["is_present"] and has_stood and age <= _REPORT_FRAMES
             if is_reported and abs(candidate["position_m"]) < SCORED_RADIUS_M - _MATCH_DISTANCE_M:
-                is_incomplete[row] |= not _match_object(candidate, objects, row)
+                has_omission[pole] |= not _match_object(candidate, objects, row)
+    return has_omission
 
 
 class OmissionMonitor:
@@ -113,11 +114,14 @@ class OmissionMonitor:
         self._centres_m = layout.intersection_xy_m[self._rows] @ np.array([1, 1j])
         self._candidates = np.zeros((layout.pole_count, TOKENS_PER_POLE), _CANDIDATE)
 
-    def mark_omissions(self, batch: FrameBatch, coverage: Coverage, fused: FusedFrame) -> None:
-        """Record batch, and set fused.is_incomplete for each result that lacks a candidate."""
+    def find_omissions(
+        self, batch: FrameBatch, coverage: Coverage, fused: FusedFrame
+    ) -> NDArray[np.bool_]:
+        """Record batch, and return by pole whether its result lacks one of its candidates."""
         fusion, measurements, poles = self._fusion, batch.measurements, batch.pole_rows
         if not self._bundle.sensor_parameters:
-            return  # a likely feature token can be clutter, which fusion rightly omits
+            # A likely feature token can be clutter, which fusion rightly omits.
+            return np.zeros(len(self._rows), np.bool_)
         origins_m, headings_rad = fusion.compute_pole_poses()
         positions_m = measurements.position_xy_m @ np.array([1, 1j])
         positions_m *= np.exp(1j * headings_rad)[poles]
@@ -129,4 +133,4 @@ class OmissionMonitor:
         tokens = poles, batch.token_indices, positions_m, object_ids, is_likely
         _record_tokens(self._candidates, batch.frame, *tokens)
         reports = batch.frame, coverage, fusion.pole_weights, self._rows
-        _mark_omissions(self._candidates, *reports, fused.objects, fused.is_incomplete)
+        return _find_omissions(self._candidates, *reports, fused.objects)

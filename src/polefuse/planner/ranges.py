@@ -57,19 +57,18 @@ class RangeCoverage:
     """Tracks which poles can code their whole intersection under their newest grant.
 
     Attributes:
-        is_uncovered: [intersection], none of its poles can.
+        is_out_of_range: [pole], no pole of its intersection can.
     """
 
     def __init__(self, layout: SectorLayout) -> None:
         is_near = _compute_far_edges_m(layout) <= _MAX_CODED_RANGE_M
         self._rows, self._distant_poles = layout.pole_intersection_rows, np.flatnonzero(~is_near)
         self._is_covering = is_near
-        self.is_uncovered = np.zeros(layout.intersection_count, np.bool_)
+        self.is_out_of_range = np.zeros(layout.pole_count, np.bool_)
 
     def record_plan(self, plan: Plan) -> None:
-        """Update is_uncovered with the decided grants of a frame."""
+        """Update is_out_of_range with the decided grants of a frame."""
         if len(self._distant_poles):
             poles = self._distant_poles[plan.byte_limits[self._distant_poles] > 0]
             self._is_covering[poles] = plan.is_long_range[poles]
-            self.is_uncovered[self._rows] = True
-            self.is_uncovered[self._rows[self._is_covering]] = False
+            self.is_out_of_range = ~np.isin(self._rows, self._rows[self._is_covering])

@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, MILLISECOND_NS, SECOND_NS
 from polefuse.jit import kernel
-from polefuse.planner.probes import LIVE_PERIOD_FRAMES
 from polefuse.planner.value import Records
+from polefuse.results.coverage import ImpairmentReason
 from polefuse.results.tables import UNKNOWN_EVIDENCE_AGE_MS
+from polefuse.sector.coverage.impairments import NOT_IMPAIRED, Reasons
 from polefuse.sector.outcomes import FRAME_PERIOD_MS, DecidedOutcomes
 from polefuse.wire.reassembly import find_repeating_poles
 from polefuse.wire.upload_batch import UploadBatch
@@ -25,11 +26,11 @@ _WINDOW_MS: Final = EVIDENCE_WINDOW_FRAMES * FRAME_PERIOD_MS
 _MAX_AGE_MS: Final = MAX_EVIDENCE_AGE_NS // MILLISECOND_NS
 # A pole's report of a truncated view holds until its next upload, or for this many frames.
 _TRUNCATION_FRAMES: Final = 10
-# Within this many frames, every connected pole has had a grant.
-_REPORT_TIMEOUT_FRAMES: Final = LIVE_PERIOD_FRAMES + _TRUNCATION_FRAMES
 # A report of a failed sensor holds for this many further uploads, if they are all truncated.
 _FAULT_UPLOAD_COUNT: Final = 5 * FAULT_REPORT_PERIOD
 _NEW_IMAGE, _NO_NEW_IMAGE = int(ViewState.NEW_IMAGE), int(ViewState.NO_NEW_IMAGE)
+_BLIND, _PARTLY_BLIND = int(ImpairmentReason.BLIND), int(ImpairmentReason.PARTLY_BLIND)
+_TRUNCATED: Final = int(ImpairmentReason.TRUNCATED)
 _BLINDNESS_CAUSES: Final = {
     ViewState.PARTLY_BLIND: "one of its sensors has failed, which the pole's log names",
     ViewState.OUTDATED: "its encoder hangs or its views are too old",
@@ -56,9 +57,7 @@ class Evidence(NamedTuple):
 
     ages_ms: NDArray[np.int64]  # of the newest fused view of its own poles
     is_missing: NDArray[np.bool_]  # it must abstain
-    is_truncated: NDArray[np.bool_]  # the tokens of one of its poles are known to lack objects
-    is_lacking: NDArray[np.bool_]  # [pole], it is excluded, or a sensor of it may be blind
-    has_truncated_view: NDArray[np.bool_]  # [pole]
+    reasons: Reasons  # [pole], from its own newest report
 
 
 @kernel
@@ -86,43 +85,36 @@ def _collect_evidence(
     ages_s: NDArray[np.float32],
     pole_weights: NDArray[np.float32],
     intersection_rows: NDArray[np.int64],
-    was_incomplete: NDArray[np.bool_],
+    intersection_count: int,
 ) -> Evidence:
     """Return the evidence in reports, with the ages of this frame's images alone.
 
     frames holds the current frame, the newest decided one, and the newest whose uploads reports
-    lacks. was_incomplete [intersection] stands in for those uploads.
+    lacks.
     """
-    (frame, decided_frame, foreign_frame), intersection_count = frames, len(was_incomplete)
+    frame, decided_frame, foreign_frame = frames
     evidence = Evidence(
         np.full(intersection_count, _MAX_AGE_MS),
         np.ones(intersection_count, np.bool_),
-        np.zeros(intersection_count, np.bool_),
-        np.zeros(len(reports), np.bool_),
-        np.zeros(len(reports), np.bool_),
+        np.full(len(reports), NOT_IMPAIRED, np.uint8),
     )
     for pole, row in enumerate(intersection_rows):
         report = reports[pole]
-        is_failed = report.state > _NO_NEW_IMAGE or report.fault_upload_count > 0
         if report.frame > foreign_frame:
-            evidence.is_lacking[pole] = is_failed
-        else:
-            evidence.is_lacking[pole] = (
-                was_incomplete[row] and frame - foreign_frame < _REPORT_TIMEOUT_FRAMES
-            ) or (is_failed and frame - report.frame < _REPORT_TIMEOUT_FRAMES)
-        evidence.is_lacking[pole] |= pole_weights[pole] == 0
+            if report.state > _NO_NEW_IMAGE:
+                evidence.reasons[pole] = _BLIND
+            elif report.fault_upload_count > 0:
+                evidence.reasons[pole] = _PARTLY_BLIND
+            elif report.is_truncated and frame - report.frame < _TRUNCATION_FRAMES:
+                evidence.reasons[pole] = _TRUNCATED
         has_repeated = report.repeat_frame > max(report.frame, frame - EVIDENCE_WINDOW_FRAMES)
         evidence.is_missing[row] &= not (has_repeated and pole_weights[pole] > 0)
         if pole_weights[pole] == 0 or report.state > _NO_NEW_IMAGE:
             continue
-        if frame - report.frame < _TRUNCATION_FRAMES:
-            evidence.has_truncated_view[pole] = report.is_truncated
         if report.frame == frame or frame - EVIDENCE_WINDOW_FRAMES < report.frame <= decided_frame:
             evidence.is_missing[row] = False
         if report.frame == frame and report.state == _NEW_IMAGE:
             evidence.ages_ms[row] = min(evidence.ages_ms[row], round(1000 * ages_s[pole]))
-    for pole, row in enumerate(intersection_rows):
-        evidence.is_truncated[row] |= evidence.is_lacking[pole] | evidence.has_truncated_view[pole]
     return evidence
 
 
@@ -140,7 +132,6 @@ class ViewReports:
         self._layout, self._outcomes = layout, outcomes
         self._reports = np.zeros(layout.pole_count, _REPORT)
         self._foreign_frame = 0
-        self._was_incomplete = np.zeros(layout.intersection_count, np.bool_)
 
     def record_uploads(self, frame: int, uploads: UploadBatch) -> None:
         """Read the view codes of the uploads that arrived before frame closed."""
@@ -152,10 +143,10 @@ class ViewReports:
         """Set is_duplicate for pole_ids, and clear it for the other poles."""
         self.is_duplicate[:] = np.isin(self._layout.pole_ids, pole_ids) if pole_ids else False
 
-    def inherit_flags(self) -> None:
-        """Keep is_incomplete of the newest decided result until its poles have reported here."""
+    def inherit_reasons(self, reasons: Reasons) -> None:
+        """Continue from the newest decided result, which another replica has fused."""
         self._foreign_frame = self._outcomes.result_frame
-        self._was_incomplete = self._outcomes.find_incomplete_results(self._layout.intersection_ids)
+        self._reports["fault_upload_count"][reasons == _PARTLY_BLIND] = _FAULT_UPLOAD_COUNT
 
     def record_repeats(self, frame: int, log: bytearray) -> None:
         """Read which poles had no new image in a frame that another replica has decided.
@@ -219,7 +210,7 @@ class ViewReports:
             self.ages_s,
             pole_weights * ~self.is_duplicate,
             layout.pole_intersection_rows,
-            self._was_incomplete,
+            layout.intersection_count,
         )
         if not evidence.ages_ms.any():
             return evidence

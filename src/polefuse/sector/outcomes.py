@@ -24,6 +24,7 @@ from polefuse.results.tables import (
     AbstainReason,
     HazardTable,
     ObjectTable,
+    SectorOutcome,
 )
 from polefuse.sector.layout_changes import (
     ObjectMotions,
@@ -32,7 +33,6 @@ from polefuse.sector.layout_changes import (
     transfer_objects,
 )
 from polefuse.sector.recent_objects import complete_objects
-from polefuse.sector.resumption import MIN_GAP_FRAMES
 from polefuse.sector.settings import SectorSettings
 from polefuse.sector.status import IntersectionStatus
 from polefuse.storage.values import NO_FRAME
@@ -65,7 +65,6 @@ class DecidedOutcomes:
         self._evidence: deque[tuple[int, Rows]] = deque(maxlen=EVIDENCE_WINDOW_FRAMES)
         # The newest outcome with results, and whether another replica run proposed it.
         self.result_frame, self._result_outcome, self.is_result_foreign = NO_FRAME, b"", False
-        self.resumed_frame = NO_FRAME  # the first with results after the latest gap
         # adopt_fusion_inputs can change the settings of a frame after it was fused.
         self._proposal_settings: deque[tuple[int, SectorSettings]] = deque(maxlen=PLAN_LEAD_FRAMES)
         self._result_settings: SectorSettings | None = None
@@ -81,8 +80,6 @@ class DecidedOutcomes:
         self.frame_count += 1
         self._unread.append((frame, outcome))
         if has_any_result(outcome):
-            if self.result_frame < frame - MIN_GAP_FRAMES:
-                self.resumed_frame = frame
             self.result_frame, self._result_outcome = frame, outcome
             self.is_result_foreign = not is_own
             if self._get_settings:
@@ -145,10 +142,9 @@ class DecidedOutcomes:
             outcome = select_intersections(outcome, intersection_ids.tolist())
         return outcome.hazards
 
-    def find_incomplete_results(self, intersection_ids: NDArray[np.int64]) -> NDArray[np.bool_]:
-        """Return, for each of intersection_ids, whether it has is_incomplete in result_frame."""
-        results, _ = decode_results_and_hazards(self._result_outcome)
-        return np.isin(intersection_ids, results["intersection"][results["incomplete_flag"] != 0])
+    def unpack_result(self) -> SectorOutcome:
+        """Return the outcome of result_frame."""
+        return unpack_outcome(self._result_outcome)
 
     def find_results(self, intersection_ids: NDArray[np.int64]) -> NDArray[np.bool_]:
         """Return, for each of intersection_ids, whether it has a result in result_frame."""

@@ -18,24 +18,31 @@ from polefuse.planner.observations import FrameBatch
 from polefuse.planner.omissions import OmissionMonitor
 from polefuse.planner.ranges import RangeCoverage, find_long_range_poles
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
+from polefuse.results.coverage import ImpairmentReason
 from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.tables import (
     AbstainReason,
-    AreaTable,
-    ImpairmentTable,
     SectorOutcome,
     TokenTable,
 )
 from polefuse.sector.bundles import SectorBundles
 from polefuse.sector.collection import FrameCollection
-from polefuse.sector.evidence import ViewReports
+from polefuse.sector.coverage.impairments import (
+    NOT_IMPAIRED,
+    ImpairmentMonitor,
+    PoleConditions,
+    Reasons,
+    extract_reasons,
+)
+from polefuse.sector.coverage.maps import CoverageMaps
+from polefuse.sector.coverage.recovery import PoleRecovery
+from polefuse.sector.evidence import Evidence, ViewReports
 from polefuse.sector.layout_changes import (
     ObjectMotions,
     compute_object_motions,
     limit_scores,
 )
 from polefuse.sector.outcomes import DecidedOutcomes
-from polefuse.sector.resumption import PoleFaults, Resumptions
 from polefuse.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
 from polefuse.wire.long_range import derive_long_range_bundle
@@ -75,7 +82,6 @@ class SectorPipeline:
         layout: SectorLayout,
         bundle: ModelBundle,
         policy: str,
-        hello_period: int,
         outcomes: DecidedOutcomes,
         counters: SectorCounters,
         bundles: SectorBundles | None = None,
@@ -89,7 +95,10 @@ class SectorPipeline:
         # The layout and the fusion that this pipeline replaces, until its first frame is fused.
         self.predecessor: tuple[SectorLayout, SectorFusion] | None = None
         self.views = ViewReports(layout, outcomes)
-        self._resumptions = Resumptions(layout, hello_period, bool(bundle.sensor_parameters))
+        self.coverage_maps = CoverageMaps(layout)
+        self._impairments = ImpairmentMonitor(layout.pole_count)
+        self._recovery = PoleRecovery(layout, bool(bundle.sensor_parameters))
+        self._is_reachable = np.ones(layout.pole_count, np.bool_)  # for the newest plan
         self._omissions = OmissionMonitor(layout, bundle, self.fusion)
         self._range_coverage = RangeCoverage(layout)
         if find_long_range_poles(layout, bundle).any():
@@ -161,14 +170,24 @@ class SectorPipeline:
             uploads.lags_s,
         )
         self._planner.observe_frame(plan, batch, fused.token_slots)
-        self._omissions.mark_omissions(batch, coverage, fused)
+        evidence = self.views.assess_evidence(frame, self.fusion.pole_weights)
+        reasons = self._assess_poles(frame, plan, uploads, evidence)
+        # No other pole has supplied such an object, wherever it lies, so no area is vouched for.
+        if (has_omission := self._omissions.find_omissions(batch, coverage, fused)).any():
+            reasons[has_omission & (reasons == NOT_IMPAIRED)] = ImpairmentReason.TRUNCATED
+            fused.is_incomplete[self.layout.pole_intersection_rows[has_omission]] = True
+        outcome = self._build_outcome(
+            frame, uploads, fused, evidence._replace(reasons=reasons), reason
+        )
+        slot_object_ids = self.fusion.table.slots["object_id"]
+        self.coverage_maps.observe_frame(batch, coverage, fused, slot_object_ids, reasons)
         self._fused_frame = frame
         self._closed.append((collection, plan))
         self._counters.granted_bytes += int(plan.byte_limits.sum())
         self._counters.arrived_bytes += uploads.arrived_wire_bytes
         self._counters.fused_bytes += uploads.fused_wire_bytes
         self._counters.fused_token_count += len(uploads.rates)
-        return pack_outcome(self._build_outcome(frame, uploads, fused, reason))
+        return pack_outcome(outcome)
 
     def build_abstain(self, reason: AbstainReason) -> bytes:
         """Return the outcome in which every intersection abstains."""
@@ -187,6 +206,7 @@ class SectorPipeline:
         spare_hello_bytes: NDArray[np.int64] | None = None,
     ) -> Plan:
         """Return the plan of frame. hello_poles have sent a hello since the previous plan."""
+        self._is_reachable = is_reachable
         if hello_poles:
             rows = [self._pole_rows[pole] for pole in hello_poles if pole in self._pole_rows]
             self._planner.observe_hellos(np.array(rows, np.int64))
@@ -212,9 +232,7 @@ class SectorPipeline:
         if outcomes.result_frame >= max(self.fusion.newest_frame, 0) and (
             outcomes.is_result_foreign or fused_frame is None
         ):
-            self.views.inherit_flags()
-            was_incomplete = outcomes.find_incomplete_results(self.layout.intersection_ids)
-            self._resumptions.inherit_flags(was_incomplete, outcomes.resumed_frame)
+            self._inherit_impairments()
             motions = self._compute_object_motions()
             objects = outcomes.extract_objects(frame, motions)
             is_uneven = np.isin(self.layout.intersection_ids, outcomes.find_uneven_motions(frame))
@@ -222,11 +240,20 @@ class SectorPipeline:
             hazards = outcomes.extract_hazards(self.layout.intersection_ids)
             self.fusion.seed_slots(outcomes.result_frame, objects, hazards)
             has_result = outcomes.find_results(self.layout.intersection_ids)
-            self._resumptions.record_results(outcomes.result_frame, has_result & ~is_uncertain)
+            self._recovery.record_results(outcomes.result_frame, has_result & ~is_uncertain)
         self.predecessor = None
         if fused_frame is not None and frame - fused_frame > _MAX_PLANNER_IDLE_FRAMES:
             self._planner = SectorPlanner(self.layout, self._bundle, self._policy, self.fusion)
             self._closed.clear()
+
+    def _inherit_impairments(self) -> None:
+        """Keep the newest decided result's impairments until their poles have reported here."""
+        outcome = self._outcomes.unpack_result()
+        reasons = extract_reasons(outcome, self.layout)
+        has_tokens = np.isin(self.layout.pole_ids, outcome.tokens.pole_ids)
+        self._impairments.inherit_reasons(self._outcomes.result_frame, reasons, has_tokens)
+        self._recovery.inherit_reasons(reasons)
+        self.views.inherit_reasons(reasons)
 
     def _compute_object_motions(self) -> ObjectMotions:
         """Return the motions from predecessor, if that has fused the newest result."""
@@ -253,31 +280,51 @@ class SectorPipeline:
                 self._planner.observe_late(collection.frame, late.arrivals, *tokens)
                 self._counters.late_bytes += late.arrived_wire_bytes
 
-    def _build_outcome(
-        self, frame: int, uploads: UploadBatch, fused: FusedFrame, reason: AbstainReason
-    ) -> SectorOutcome:
-        layout = self.layout
-        evidence = self.views.assess_evidence(frame, self.fusion.pole_weights)
-        is_resuming = self._resumptions.find_incomplete_results(
+    def _assess_poles(
+        self, frame: int, plan: Plan, uploads: UploadBatch, evidence: Evidence
+    ) -> Reasons:
+        conditions = PoleConditions(
+            byte_limits=plan.byte_limits,
+            has_upload=uploads.has_body,
+            is_reachable=self._is_reachable,
+            is_duplicate=self.views.is_duplicate,
+            reported_reasons=evidence.reasons,
+            weights=self.fusion.pole_weights,
+            is_doubtful=self.fusion.calibration.find_doubtful_poles(),
+            is_out_of_range=self._range_coverage.is_out_of_range,
+        )
+        reasons = self._impairments.assess_poles(frame, conditions)
+        self._recovery.mark_recovering_poles(
             frame,
             ~evidence.is_missing,
-            PoleFaults(evidence.is_lacking, evidence.has_truncated_view),
+            reasons,
             self.views.find_new_images,
             self.fusion.find_unconfirmed,
         )
-        no_rows = np.zeros(layout.intersection_count + 1, np.int64)
+        reasons[self.is_departed] = NOT_IMPAIRED  # The site no longer expects them here.
+        return reasons
+
+    def _build_outcome(
+        self,
+        frame: int,
+        uploads: UploadBatch,
+        fused: FusedFrame,
+        evidence: Evidence,
+        reason: AbstainReason,
+    ) -> SectorOutcome:
+        layout, is_incomplete = self.layout, fused.is_incomplete
+        impairments, unobserved = self.coverage_maps.build_tables(
+            frame, evidence.reasons, is_incomplete
+        )
         return SectorOutcome(
             model_hash=self._bundle.hash,
             phase_ns=layout.phase_ns,
             intersection_ids=layout.intersection_ids,
             abstain_reasons=evidence.is_missing * np.uint8(reason),
             evidence_age_ms=evidence.ages_ms,
-            is_incomplete=evidence.is_truncated
-            | fused.is_incomplete
-            | is_resuming
-            | self._range_coverage.is_uncovered,
-            impairments=ImpairmentTable(no_rows, np.zeros(0, np.int64), np.zeros(0, np.uint8)),
-            unobserved=AreaTable(no_rows, np.zeros((0, 4), np.int16), np.zeros(0, np.uint8)),
+            is_incomplete=is_incomplete,
+            impairments=impairments,
+            unobserved=unobserved,
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(

@@ -324,7 +324,6 @@ class FrameProposer:
             settings.layout,
             model,
             settings.policy,
-            settings.sector.hello_period,
             self.outcomes,
             self._counters,
             self._bundles,
@@ -342,8 +341,9 @@ class FrameProposer:
                 if not self.calibration_snapshot:
                     self.calibration_snapshot = self.pipeline.fusion.calibration.pack_snapshot()
                 self._earlier_refused_birth_count = self.refused_birth_count
-                fusion, self.pipeline = self.pipeline.fusion, self._create_pipeline(settings)
-                self.pipeline.predecessor = previous.layout, fusion
+                replaced, self.pipeline = self.pipeline, self._create_pipeline(settings)
+                self.pipeline.predecessor = previous.layout, replaced.fusion
+                self.pipeline.coverage_maps.adopt_maps(replaced.coverage_maps)
             self.pipeline.is_departed = find_departed_poles(settings, self._early_target)
             if restored := self._find_later_restore():
                 self.pipeline.is_departed |= find_obsolete_poles(settings, restored)

@@ -23,11 +23,12 @@ from polefuse.replication.interface import (
     ReplicaStatus,
 )
 from polefuse.replication.limits import NEVER_NS
-from polefuse.replication.load.worker_load import WorkerLoad
+from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
 from polefuse.replication.replica import Replica
 from polefuse.sector.batching import find_next_batch_ns
 from polefuse.sector.bundles import SectorBundles
 from polefuse.sector.collection import FrameCollection
+from polefuse.sector.coverage.handover import MAP_PREFIX, attach_maps, receive_maps
 from polefuse.sector.downlink import Downlink
 from polefuse.sector.frame_plan import FramePlan, decode_frame_plan
 from polefuse.sector.grant_ledger import GrantLedger
@@ -130,6 +131,13 @@ class SectorReplica:
         if payload.startswith(SNAPSHOT_PREFIX):
             if node == self.owner_node:
                 self._proposer.calibration_snapshot = payload.removeprefix(SNAPSHOT_PREFIX)
+        elif payload.startswith(MAP_PREFIX):
+            maps = self._proposer.pipeline.coverage_maps
+            inner, answers = receive_maps(maps, node, payload, is_owner=node == self.owner_node)
+            self._effects = self._effects or Effects()
+            self._effects.messages += answers
+            if inner.startswith(SNAPSHOT_PREFIX):
+                self.receive_message(now, node, inner)
         elif payload.startswith(_RELAY_PREFIX):
             self._receive_relay(now.monotonic_ns + self.clock_offset_ns, node, payload)
         else:
@@ -375,7 +383,10 @@ class SectorReplica:
         if is_own and self._effects:
             pipeline = self._proposer.pipeline
             standbys = {*self._settings.members} - {self.identity.node}
-            self._effects.messages += build_snapshot_messages(pipeline, decision.frame, standbys)
+            messages = build_snapshot_messages(pipeline, decision.frame, standbys)
+            if self._load.level < LoadLevel.SATURATED:
+                messages = attach_maps(pipeline.coverage_maps, messages)
+            self._effects.messages += messages
         frame, revision = decision.frame + PLAN_LEAD_FRAMES, self._settings.revision
         self._proposer.adopt_blocked_target(frame)
         newest = self._proposer.get_settings(MAX_FRAME)

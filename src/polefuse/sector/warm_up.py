@@ -8,7 +8,6 @@ from polefuse.codec.bundle import BUILT_IN_NAMES, DETECTION_BUNDLE_NAME, ModelBu
 from polefuse.codec.decoding import decode_measurements
 from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
-from polefuse.config.site import HELLO_PERIOD_STEP
 from polefuse.constants import CLASS_COUNT, MODALITY_NAMES, PLAN_LEAD_FRAMES
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.modes import PlanMode
@@ -107,7 +106,6 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
         layout,
         bundle,
         policy,
-        HELLO_PERIOD_STEP,
         outcomes,
         SectorCounters(),
         SectorBundles(bundle, loaded),
@@ -138,6 +136,7 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
         outcomes.list_intersections()
         render_results(outcome, frame)
         split_outcome(outcome, frame)
+    pipeline.coverage_maps.merge_snapshot(pipeline.coverage_maps.take_snapshot(0), is_newer=True)
 
 
 def _add_object(packed: bytes) -> bytes:

@@ -11,7 +11,7 @@ import numpy as np
 
 from polefuse.constants import SECOND_NS
 from polefuse.pole import DetectionEncoder
-from polefuse.results.packing import unpack_outcome
+from polefuse.results.coverage import WHOLE_AREA_M
 from tests.support.sector_cluster import START_NS, Cluster
 
 
@@ -74,12 +74,20 @@ class DetectorCluster(Cluster):
             # Until its third hello slot, a pole that does not run is like one that lost two hellos.
             self.run_frames(100)
 
+    def read_outcome(self, packed):
+        """Clear is_incomplete of the first intersection if only poles that do not run cause it."""
+        outcome = super().read_outcome(packed)
+        pole_ids = outcome.impairments.pole_ids[: outcome.impairments.offsets[1]]
+        if len(pole_ids) and pole_ids.min() >= len(self.detectors):
+            outcome.is_incomplete[0] = tuple(outcome.unobserved.rectangles_m[0]) == WHOLE_AREA_M
+        return outcome
+
     def count_errors(self, scene, frame_count):
         """Run frame_count frames, and compare the first intersection's results with scene."""
         known_count, counts = len(self.outcomes), Counter()
         self.run_frames(frame_count)
         for frame, packed in list(self.outcomes.items())[known_count:]:
-            outcome = unpack_outcome(packed)
+            outcome = self.read_outcome(packed)
             counts["abstains"] += bool(outcome.abstain_reasons[0])
             counts["incomplete"] += bool(outcome.is_incomplete[0])
             counts["alarms"] += int(outcome.hazards.is_alarm.sum())

@@ -5,6 +5,7 @@ import { TOKENS_PER_POLE } from "./constants.js";
 import { createElement, getElement, updateRows } from "./dom.js";
 import { formatCount, formatIdentifier, formatPoleLetter } from "./format.js";
 import { sumValues } from "./latency.js";
+import { mapImpairments } from "./unobserved_area.js";
 
 const CELL_WIDTH_PX = 10;
 const FULL_OPACITY_RATE_BYTES = 64;
@@ -39,7 +40,7 @@ function listPoles(site, intersection, result) {
   return [...own, ...neighbours];
 }
 
-/** faults maps a pole ID to the name of its current fault. */
+/** faults maps a pole ID to the name of its current fault. The result's own reason comes first. */
 export function renderPoles(site, intersection, result, faults) {
   const poles = result ? listPoles(site, intersection, result) : [];
   updateRows(getElement("poles"), "div", poles, (row, { id, label, isOwn }) => {
@@ -48,7 +49,8 @@ export function renderPoles(site, intersection, result, faults) {
     }
     const [name, detail, canvas] = row.children;
     const tokens = result.tokens.find(({ pole }) => pole === id) ?? { indices: [], rates: [] };
-    const fault = faults.has(id) ? `${formatIdentifier(faults.get(id))} · ` : "";
+    const names = new Set([mapImpairments(result).get(id), faults.get(id)].filter(Boolean));
+    const fault = [...names].map((name) => `${formatIdentifier(name)} · `).join("");
     row.className = isOwn ? "pole-row" : "pole-row neighbour";
     row.dataset.state = fault ? "abstain" : "none";
     name.textContent = label;

@@ -5,6 +5,7 @@ import { PUBLISHED_RADIUS_M, TOKENS_PER_POLE } from "./constants.js";
 import { formatIdentifier, formatPoleLetter } from "./format.js";
 import { isAlarmHazard } from "./hazard_log.js";
 import { projectPosition } from "./site.js";
+import { drawUnobservedArea, mapImpairments } from "./unobserved_area.js";
 
 export const CONFIDENT_SCORE = 0.5;
 const MIN_DRAWN_HAZARD_SCORE = 0.2;
@@ -37,13 +38,14 @@ function drawBackground(context, roadLayer, scale) {
 
 /** The arc around a pole is the fraction of its tokens that result fused. */
 function drawPoles(context, intersection, result, scale) {
+  const impairments = mapImpairments(result);
   intersection.poles.forEach((pole, index) => {
     const [eastM, northM] = projectPosition(pole, intersection);
     const [x, y] = [eastM * scale, -northM * scale];
     const tokenCount = result.tokens.find((item) => item.pole === pole.id)?.indices.length ?? 0;
     context.lineWidth = 3;
     context.fillStyle = getColor("page");
-    context.strokeStyle = getColor("road");
+    context.strokeStyle = getColor(impairments.has(pole.id) ? "abstain" : "road");
     traceCircle(context, x, y, 10);
     context.fill();
     context.stroke();
@@ -86,6 +88,9 @@ function drawObject(context, object, scale) {
   if (isConfident) context.fill();
   else context.stroke();
   context.restore();
+  if (isConfident && (object.duplicate_of !== undefined || object.alternative_class)) {
+    drawText(context, "?", position[0] + 8, position[1] - 9, object.alternative_class ?? object.class);
+  }
 }
 
 function drawAlarmLabel(context, hazard, x, y) {
@@ -128,6 +133,7 @@ export function drawScene(canvas, { intersection, roadLayer }, result) {
   const scale = Math.min(width, height) / (2.04 * PUBLISHED_RADIUS_M);
   context.translate(width / 2, height / 2);
   drawBackground(context, roadLayer, scale);
+  drawUnobservedArea(context, result, scale);
   drawPoles(context, intersection, result, scale);
   for (const object of result.objects) drawObject(context, object, scale);
   for (const hazard of result.hazards) drawHazard(context, hazard, result.objects, scale);

@@ -1,0 +1,21 @@
+"""The safe reading of objects whose class or identity a result leaves open."""
+
+from polefuse.results.schema import DetectedObject, Result
+
+
+def select_objects(result: Result, min_score: float) -> list[DetectedObject]:
+    """Return the objects with min_score, and those that may be a duplicate of one of them.
+
+    Such an object may also be a second road user, such as a pedestrian beside a cyclist.
+    """
+    objects = [item for item in result.objects if item.score >= min_score]
+    if doubtful := [item for item in result.objects if item.duplicate_of is not None]:
+        ids = {item.id for item in objects}
+        objects += [item for item in doubtful if item.duplicate_of in ids and item.id not in ids]
+    return objects
+
+
+def list_possible_classes(item: DetectedObject) -> tuple[str, ...]:
+    """Return the class of item, and the one that it may have instead or may hide."""
+    alternative = item.alternative_class
+    return (item.class_name, alternative) if alternative else (item.class_name,)

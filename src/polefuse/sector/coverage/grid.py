@@ -1,0 +1,162 @@
+"""The coverage map of an intersection: which of its poles saw the recent road users in each cell.
+
+A cell is a 64-bit history of up to eight observations, the newest in the lowest byte. Each is the
+mask of the poles that reported that road user. Masks keep the correlation between poles, which a
+detection rate per pole would lose: two poles that each see the same half do not cover a cell.
+"""
+
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.constants import MAX_POLES_PER_INTERSECTION, SCORED_RADIUS_M
+from polefuse.jit import internal_kernel
+from polefuse.results.coverage import ALL_USERS_MASK, PEDESTRIAN_BIT, VEHICLE_BIT
+
+CELL_SIZE_M: Final = 2
+_HALF_WIDTH_M: Final = CELL_SIZE_M * (int(SCORED_RADIUS_M) // CELL_SIZE_M + 1)
+_SIDE_COUNT: Final = 2 * _HALF_WIDTH_M // CELL_SIZE_M
+VEHICLE_LAYER, PEDESTRIAN_LAYER = range(2)
+MAP_SHAPE: Final = (2, _SIDE_COUNT, _SIDE_COUNT)  # layer, row from the south, column from the west
+NO_CELL: Final = -1
+_HISTORY_LENGTH: Final = 8
+assert MAX_POLES_PER_INTERSECTION <= 8, "a mask has one byte"
+_EACH_BYTE: Final = np.uint64(0x0101_0101_0101_0101)
+# Poles cover a cell if they missed at most this share of the observations in it and around it.
+_MAX_MISSED_SHARE: Final = 0.2
+# With this many observations of its own, a cell is not covered if they missed most of those.
+_MIN_OWN_COUNT: Final = 2
+MAX_RECTANGLE_COUNT: Final = 512
+
+Cells = NDArray[np.uint64]
+
+
+@internal_kernel
+def find_cell(layer: int, x_m: float, y_m: float) -> int:
+    """Return the flat index in a map of a position relative to the centre, or NO_CELL."""
+    if not (abs(x_m) < _HALF_WIDTH_M and abs(y_m) < _HALF_WIDTH_M):
+        return NO_CELL
+    row = min(int((y_m + _HALF_WIDTH_M) / CELL_SIZE_M), _SIDE_COUNT - 1)
+    column = min(int((x_m + _HALF_WIDTH_M) / CELL_SIZE_M), _SIDE_COUNT - 1)
+    return (layer * _SIDE_COUNT + row) * _SIDE_COUNT + column
+
+
+@internal_kernel
+def merge_masks(history: np.uint64) -> np.uint64:
+    """Return the union of the eight masks in history."""
+    for shift in (32, 16, 8):
+        history |= history >> np.uint64(shift)
+    return history & np.uint64(0xFF)
+
+
+@internal_kernel
+def count_observations(history: np.uint64, pole_mask: int) -> int:
+    """Return how many observations in history name a pole of pole_mask."""
+    history &= _EACH_BYTE * np.uint64(pole_mask)
+    for shift in (4, 2, 1):
+        history |= history >> np.uint64(shift)
+    return int(np.int64((history & _EACH_BYTE) * _EACH_BYTE >> np.uint64(56)))
+
+
+@internal_kernel
+def add_observation(history: np.uint64, pole_mask: np.uint64, impaired_mask: int) -> np.uint64:
+    """Return history with pole_mask in place of its oldest entry that names no impaired pole.
+
+    What only an impaired pole would see is not observed at all. If new entries displaced its
+    entries, the other poles would soon appear to miss nothing.
+    """
+    for index in range(_HISTORY_LENGTH - 1, -1, -1):
+        shift = np.uint64(8 * index)
+        if not history >> shift & np.uint64(impaired_mask):
+            newer = history & (np.uint64(1) << shift) - np.uint64(1)
+            older = history >> shift >> np.uint64(8) << np.uint64(8) << shift
+            return older | newer << np.uint64(8) | pole_mask
+    return history
+
+
+@internal_kernel
+def _count_cells(cells: Cells, working_mask: int, counts: NDArray[np.int16]) -> None:
+    """Set counts [2, row + 2, column + 2]: the observations of each cell, and the missed ones."""
+    for row in range(_SIDE_COUNT):
+        for column in range(_SIDE_COUNT):
+            count = count_observations(cells[row, column], 0xFF)
+            counts[0, row + 1, column + 1] = count
+            counts[1, row + 1, column + 1] = count - count_observations(
+                cells[row, column], working_mask
+            )
+
+
+@internal_kernel
+def _assess_cell(counts: NDArray[np.int16], row: int, column: int) -> tuple[bool, bool]:
+    """Return whether there are observations in or around a cell, and whether it is covered."""
+    total_count = missed_count = 0
+    for near_row in range(row, row + 3):
+        for near_column in range(column, column + 3):
+            total_count += counts[0, near_row, near_column]
+            missed_count += counts[1, near_row, near_column]
+    own_count, own_missed_count = counts[0, row + 1, column + 1], counts[1, row + 1, column + 1]
+    is_hole = own_count >= _MIN_OWN_COUNT and 2 * own_missed_count > own_count
+    is_covered = total_count > 0 and missed_count <= _MAX_MISSED_SHARE * total_count
+    return total_count > 0, is_covered and not is_hole
+
+
+@internal_kernel
+def mark_unobserved_cells(
+    cells: Cells, working_mask: int, counts: NDArray[np.int16], user_masks: NDArray[np.uint8]
+) -> None:
+    """Set user_masks [row, column] to the users whom the working poles are not known to see.
+
+    counts [layer, 2, row + 2, column + 2] is scratch space with a border of zeros.
+    """
+    _count_cells(cells[VEHICLE_LAYER], working_mask, counts[VEHICLE_LAYER])
+    _count_cells(cells[PEDESTRIAN_LAYER], working_mask, counts[PEDESTRIAN_LAYER])
+    for row in range(_SIDE_COUNT):
+        for column in range(_SIDE_COUNT):
+            has_vehicles, sees_vehicles = _assess_cell(counts[VEHICLE_LAYER], row, column)
+            _, sees_pedestrians = _assess_cell(counts[PEDESTRIAN_LAYER], row, column)
+            # A sensor that detects a pedestrian also detects a car there, but not the reverse.
+            sees_vehicles |= sees_pedestrians and not has_vehicles
+            seen_mask = sees_vehicles * VEHICLE_BIT | sees_pedestrians * PEDESTRIAN_BIT
+            user_masks[row, column] = ALL_USERS_MASK - seen_mask
+
+
+@internal_kernel
+def extract_rectangles(user_masks: NDArray[np.uint8], rectangles: NDArray[np.int16]) -> int:
+    """Move the marked cells of user_masks to rectangles [MAX_RECTANGLE_COUNT, 5]; count those.
+
+    A row holds west, south, east and north in metres, and the user mask. The rectangles of one kind
+    of user do not overlap. If they do not fit, the result is 0.
+    """
+    count = 0
+    for user_bit in (VEHICLE_BIT, PEDESTRIAN_BIT):
+        for south in range(_SIDE_COUNT):
+            for west in range(_SIDE_COUNT):
+                if not user_masks[south, west] & user_bit:
+                    continue
+                if count == MAX_RECTANGLE_COUNT:
+                    return 0
+                east, north = _take_rectangle(user_masks, user_bit, west, south)
+                for index, edge in enumerate((west, south, east, north)):
+                    rectangles[count, index] = edge * CELL_SIZE_M - _HALF_WIDTH_M
+                rectangles[count, 4] = user_bit
+                count += 1
+    return count
+
+
+@internal_kernel
+def _take_rectangle(
+    user_masks: NDArray[np.uint8], user_bit: int, west: int, south: int
+) -> tuple[int, int]:
+    """Clear user_bit in a rectangle from a marked corner, and return its east and north ends."""
+    east, north = west, south
+    while east < _SIDE_COUNT and user_masks[south, east] & user_bit:
+        east += 1
+    while north < _SIDE_COUNT:
+        for column in range(west, east):
+            if not user_masks[north, column] & user_bit:
+                return east, north
+        for column in range(west, east):
+            user_masks[north, column] -= user_bit
+        north += 1
+    return east, north

@@ -1,0 +1,143 @@
+"""Adds the published road users to the coverage maps, with the poles that reported them.
+
+A slow camera, a lost upload or a small grant leaves frames without a report. A position is
+therefore added 0.8 s later, with the poles that reported the road user both before and after it.
+No pole is credited with a position that the road user reached after leaving its view.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.constants import PEDESTRIAN, TOKENS_PER_POLE
+from polefuse.fusion.interface import NO_SLOT, Coverage
+from polefuse.jit import internal_kernel, kernel
+from polefuse.planner.value import Record, Records
+from polefuse.results.tables import ObjectTable
+from polefuse.sector.coverage.grid import (
+    NO_CELL,
+    PEDESTRIAN_LAYER,
+    VEHICLE_LAYER,
+    Cells,
+    add_observation,
+    find_cell,
+    merge_masks,
+)
+
+_HISTORY_LENGTH: Final = 8  # masks in 64 bits
+_DELAY_FRAMES: Final = _HISTORY_LENGTH - 1
+_MIN_SCORE: Final = 0.5
+_STANDING_PERIOD_FRAMES: Final = 20  # between two observations of one road user in one cell
+_MAX_GAP_FRAMES: Final = 4  # A trail survives the frames that an overloaded worker skips.
+_TRAIL_COUNT: Final = 512  # per intersection; of two IDs with one remainder, the later has none
+_NO_OBJECT: Final = -1
+
+_TRAIL: Final = np.dtype(
+    [
+        ("object_id", "i8"),
+        ("frame", "i8"),  # the newest in which the object was listed
+        ("added_frame", "i8"),
+        # The masks of the reporting poles in consecutive frames, the newest in the lowest byte.
+        ("newer_masks", "u8"),
+        ("older_masks", "u8"),  # its lowest byte is the highest of newer_masks
+        ("step_count", "i8"),
+        ("added_cell", "i4"),
+        ("cells", "i4", _HISTORY_LENGTH),  # by step_count, NO_CELL while the score was low
+    ],
+    align=True,
+)
+
+
+class Trails(NamedTuple):
+    """The recent path of each listed object."""
+
+    records: Records  # [intersection, _TRAIL_COUNT]
+    token_objects: NDArray[np.int64]  # [pole, TOKENS_PER_POLE], the ID that it last fed
+    intersection_rows: NDArray[np.int64]  # [pole]
+    pole_bits: NDArray[np.int64]  # [pole], within its intersection's masks
+
+
+def create_trails(
+    intersection_count: int, intersection_rows: NDArray[np.int64], pole_bits: NDArray[np.int64]
+) -> Trails:
+    """Return the state before the first frame."""
+    token_objects = np.full((len(pole_bits), TOKENS_PER_POLE), _NO_OBJECT)
+    records = np.zeros((intersection_count, _TRAIL_COUNT), _TRAIL)
+    return Trails(records, token_objects, intersection_rows, pole_bits)
+
+
+@internal_kernel
+def _add_report(trails: Trails, pole: int, object_id: int, frame: int) -> None:
+    trail = trails.records[trails.intersection_rows[pole], object_id % _TRAIL_COUNT]
+    if trail["object_id"] == object_id and trail["frame"] == frame:
+        trail["newer_masks"] |= np.uint64(trails.pole_bits[pole])
+
+
+@internal_kernel
+def _add_delayed_position(trail: Record, cells: Cells, frame: int, impaired_mask: int) -> None:
+    cell = trail["cells"][(trail["step_count"] - _DELAY_FRAMES) % _HISTORY_LENGTH]
+    is_due = cell != trail["added_cell"] or frame - trail["added_frame"] >= _STANDING_PERIOD_FRAMES
+    if cell != NO_CELL and is_due:
+        pole_mask = merge_masks(trail["older_masks"]) & merge_masks(trail["newer_masks"])
+        if pole_mask:
+            cells[cell] = add_observation(cells[cell], pole_mask, impaired_mask)
+            trail["added_cell"], trail["added_frame"] = cell, frame
+
+
+@internal_kernel
+def _advance_trails(
+    records: Records, cells: Cells, objects: ObjectTable, row: int, frame: int, impaired_mask: int
+) -> None:
+    """Add the delayed positions of the objects of intersection row, and open frame's entries."""
+    for index in range(objects.offsets[row], objects.offsets[row + 1]):
+        object_id = np.int64(objects.object_ids[index])
+        trail = records[object_id % _TRAIL_COUNT]
+        if frame - trail["frame"] > _MAX_GAP_FRAMES:
+            trail["object_id"], trail["newer_masks"], trail["older_masks"] = object_id, 0, 0
+            trail["added_cell"] = NO_CELL
+            for position in range(_HISTORY_LENGTH):
+                trail["cells"][position] = NO_CELL
+        elif trail["object_id"] != object_id:
+            continue
+        _add_delayed_position(trail, cells, frame, impaired_mask)
+        trail["newer_masks"] <<= np.uint64(8)
+        oldest_mask = trail["newer_masks"] >> np.uint64(8 * _DELAY_FRAMES)
+        trail["older_masks"] = trail["older_masks"] << np.uint64(8) | oldest_mask
+        trail["frame"], trail["step_count"] = frame, trail["step_count"] + 1
+        layer = PEDESTRIAN_LAYER if objects.class_indices[index] == PEDESTRIAN else VEHICLE_LAYER
+        cell = find_cell(layer, objects.position_xy_m[index, 0], objects.position_xy_m[index, 1])
+        is_listed = objects.scores[index] >= _MIN_SCORE
+        trail["cells"][trail["step_count"] % _HISTORY_LENGTH] = cell if is_listed else NO_CELL
+
+
+@kernel
+def observe_frame(
+    trails: Trails,
+    cells: Cells,
+    frame: int,
+    objects: ObjectTable,
+    tokens: tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64]],
+    slot_object_ids: NDArray[np.uint32],
+    coverage: Coverage,
+    impaired_masks: NDArray[np.int64],
+    is_trusted: NDArray[np.bool_],
+) -> None:
+    """Learn from one frame. cells is [intersection, cell], and impaired_masks [intersection].
+
+    tokens holds the pole rows, token indices and slots of the batch. The positions that a pole
+    reports count only if is_trusted [pole].
+    """
+    for row in range(len(cells)):
+        _advance_trails(trails.records[row], cells[row], objects, row, frame, impaired_masks[row])
+    pole_rows, token_indices, token_slots = tokens
+    for row, pole in enumerate(pole_rows):
+        object_id = _NO_OBJECT
+        if token_slots[row] != NO_SLOT and is_trusted[pole]:
+            object_id = int(np.int64(slot_object_ids[token_slots[row]]))
+            _add_report(trails, pole, object_id, frame)
+        trails.token_objects[pole, token_indices[row]] = object_id
+    for pole in range(len(is_trusted)):
+        for index in range(TOKENS_PER_POLE * is_trusted[pole]):
+            if coverage.is_token_alive[pole, index]:
+                _add_report(trails, pole, trails.token_objects[pole, index], frame)

@@ -1,0 +1,191 @@
+"""P7: a result names the poles that it lacks, and the area that nobody observed."""
+
+import numpy as np
+import pytest
+
+from polefuse.adapters.detectors import ControllerSettings, DetectorBank, Zone
+from polefuse.results.rendering import render_result
+from polefuse.results.schema import ImpairedPole, parse_result
+from tests.support.pole.detectors import (
+    Detector,
+    DetectorCluster,
+    RoadUser,
+    build_cars,
+    list_nothing,
+)
+from tests.support.sector_cluster import RADIO_DELAY_NS
+
+CARS = build_cars(spacing_m=28)
+WEST_LANE, EAST_LANE, KERB = range(3)
+ZONES = [
+    Zone("vehicle", 1, [(-30, -3.5), (-15, -3.5), (-15, 0), (-30, 0)]),
+    Zone("vehicle", 2, [(15, 0), (30, 0), (30, 3.5), (15, 3.5)]),
+    Zone("pedestrian", 1, [(20, 3), (22, 3), (22, 5), (20, 5)]),
+]
+
+
+def list_eastern_cars(time_s):
+    return [user for user in CARS(time_s) if user.position_m.real > 0]
+
+
+def list_all_users(time_s):
+    return [*CARS(time_s), RoadUser("pedestrian", 21 + 4.5j)]
+
+
+def start_cluster(rate_hz=10, learning_frames=60, **options):
+    """Pole 1 sees everything, and pole 0 only the cars in the east."""
+    scenes = list_eastern_cars, list_all_users, list_nothing, list_nothing
+    cluster = DetectorCluster([[Detector(scene, rate_hz=rate_hz)] for scene in scenes], **options)
+    cluster.run_frames(learning_frames)
+    return cluster
+
+
+def cut_poles(cluster, *poles):
+    cluster.filter_uplink = lambda item: None if item.pole in poles else RADIO_DELAY_NS
+
+
+def run_results(cluster, frame_count):
+    known_count = len(cluster.outcomes)
+    cluster.run_frames(frame_count)
+    outcomes = list(cluster.outcomes.items())[known_count:]
+    results = [parse_result(render_result(packed, frame, 0)) for frame, packed in outcomes]
+    return [result for result in results if result.status == "result"]
+
+
+def list_unobserved_zones(result):
+    bank = DetectorBank(ControllerSettings(0, "controller", "private", ZONES))
+    bank.add_result(result, result.capture_time_ms / 1000, 0)
+    return bank.list_fail_safe_zones(0)
+
+
+def assert_only_pole_1_is_missing(results):
+    assert results
+    for result in results:
+        assert result.is_incomplete and result.impaired_poles == [ImpairedPole(1, "silent")]
+        assert list_unobserved_zones(result) == [WEST_LANE, KERB]
+
+
+def assert_nothing_is_overclaimed(results):
+    assert results
+    assert all({WEST_LANE, KERB} <= set(list_unobserved_zones(result)) for result in results)
+
+
+@pytest.mark.parametrize(("rate_hz", "budget_mbit_s"), [(10, 1.6), (2, 1.6), (10, 0.04)])
+def test_silent_pole_leaves_unobserved_what_only_it_saw(rate_hz, budget_mbit_s):
+    cluster = start_cluster(rate_hz, budget_mbit_s=budget_mbit_s)
+    assert not any(result.is_incomplete for result in run_results(cluster, 10))
+    cut_poles(cluster, 1)
+    cluster.run_frames(30)
+    # Pole 0 keeps reporting cars beside the kerb, and after 6 s the pedestrian is gone.
+    assert_only_pole_1_is_missing(run_results(cluster, 100))
+    cut_poles(cluster)
+    results = run_results(cluster, 70)
+    assert not results[-1].is_incomplete and results[-1].impaired_poles == []
+    for result in results:
+        scores = [item.score for item in result.objects if item.class_name == "pedestrian"]
+        assert KERB in list_unobserved_zones(result) or max(scores) >= 0.5
+
+
+def test_blind_pole_is_named_and_working_zones_stay_observed():
+    cluster = start_cluster()
+    cluster.detectors[1] = [Detector(lambda _: None)]
+    cluster.run_frames(10)
+    for result in run_results(cluster, 20):
+        assert result.impaired_poles == [ImpairedPole(1, "blind")]
+        assert list_unobserved_zones(result) == [WEST_LANE, KERB]
+
+
+def test_doubtful_pole_does_not_count_as_an_observer(monkeypatch):
+    cluster = start_cluster()
+    calibration = cluster.replicas[cluster.owner_node]._proposer.pipeline.fusion.calibration
+    monkeypatch.setattr(calibration, "find_doubtful_poles", lambda: np.arange(8) == 1)
+    result = run_results(cluster, 3)[-1]
+    assert result.impaired_poles == [ImpairedPole(1, "doubtful")]
+    assert list_unobserved_zones(result) == [WEST_LANE, KERB]
+
+
+def test_area_without_traffic_so_far_is_unobserved():
+    cluster = DetectorCluster(4 * [[Detector(list_nothing)]])
+    cut_poles(cluster, 1)
+    assert list_unobserved_zones(run_results(cluster, 20)[-1]) == [WEST_LANE, EAST_LANE, KERB]
+
+
+def test_pole_that_misses_half_of_the_cars_does_not_come_to_cover_them():
+    def list_every_other_car(time_s):
+        return build_cars(spacing_m=56)(time_s)
+
+    scenes = (
+        list_every_other_car,
+        lambda time_s: [
+            user._replace(position_m=user.position_m + offset_m)
+            for user in list_every_other_car(time_s)
+            for offset_m in (0, 28)
+        ],
+    )
+    cluster = DetectorCluster([[Detector(scene)] for scene in (*scenes, *2 * [list_nothing])])
+    cluster.run_frames(150)
+    cut_poles(cluster, 1)
+    assert {WEST_LANE, EAST_LANE} <= set(list_unobserved_zones(run_results(cluster, 400)[-1]))
+
+
+def test_bursts_of_lost_uploads_are_no_silence():
+    cluster = start_cluster(learning_frames=0)
+    cluster.filter_uplink = lambda item: (
+        None if item.pole == 1 and cluster.frame % 15 < 10 else RADIO_DELAY_NS
+    )
+    assert not any(result.is_incomplete for result in run_results(cluster, 60))
+
+
+def test_pole_whose_uploads_are_all_late_is_silent():
+    cluster = start_cluster()
+    cluster.filter_uplink = lambda item: RADIO_DELAY_NS * (10 if item.pole == 1 else 1)
+    cluster.run_frames(20)
+    assert_only_pole_1_is_missing(run_results(cluster, 10))
+
+
+def test_pole_without_grants_is_not_silent():
+    cluster = DetectorCluster(4 * [[Detector(list_nothing)]], budget_mbit_s=0.01)
+    results = run_results(cluster, 100)
+    upload_frames = [item.sent_ns // 10**8 for item in cluster.uplink[-150:] if item.pole == 1]
+    assert np.diff(upload_frames).max() > 3
+    assert not any(result.is_incomplete for result in results)
+
+
+@pytest.mark.parametrize("is_cut_first", [False, True])
+def test_new_owner_continues_with_the_same_maps(is_cut_first):
+    cluster = start_cluster()
+    if is_cut_first:
+        cut_poles(cluster, 1)
+        cluster.run_frames(20)
+    del cluster.replicas[cluster.owner_node]
+    cut_poles(cluster, 1)
+    if is_cut_first:
+        assert_nothing_is_overclaimed(run_results(cluster, 20))
+    cluster.detectors[0] = [Detector(list_nothing)]  # so that nothing can be learned again
+    cluster.run_frames(20)
+    assert_only_pole_1_is_missing(run_results(cluster, 10))
+
+
+def test_restarted_owner_gets_the_maps_from_its_standbys():
+    cluster = start_cluster()
+    cut_poles(cluster, 1)
+    cluster.detectors[0] = [Detector(list_nothing)]
+    node = cluster.owner_node
+    del cluster.replicas[node]
+    cluster.run_frames(20)
+    cluster.start_replica(node, disk=cluster.disks[node])
+    assert_nothing_is_overclaimed(run_results(cluster, 150))
+    assert_only_pole_1_is_missing(run_results(cluster, 10))
+
+
+def test_after_a_restart_of_all_nodes_coverage_is_learned_again():
+    cluster = start_cluster()
+    cut_poles(cluster, 1)
+    cluster.replicas.clear()
+    cluster.run_frames(30)
+    for node, disk in list(cluster.disks.items()):
+        cluster.start_replica(node, disk=disk)
+    results = run_results(cluster, 120)
+    assert list_unobserved_zones(results[0]) == [WEST_LANE, EAST_LANE, KERB]
+    assert_nothing_is_overclaimed(results)
+    assert_only_pole_1_is_missing(results[-10:])
