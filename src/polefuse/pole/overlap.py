@@ -19,6 +19,8 @@ _AGE_STEP_S: Final = AGE_STEP_NS / SECOND_NS
 _MAX_COST: Final = 3.0  # the squared distance, as a multiple of its expected value
 # Near the pole, the stated variances do not cover the points that two sensors choose on one body.
 _MIN_GATES_M: Final = (2.0, 1.0)  # for a motor vehicle, and for any other road user
+# A stated variance includes a margin for bias, and a measured scatter has none.
+_SCATTER_FACTOR: Final = 2.0
 _SPEED_VARIANCE_M2_S2: Final = 4.0
 _FASTER_VIEW_FACTOR: Final = 2.7  # between the common rate ratios 2.5 and 3
 
@@ -39,7 +41,9 @@ def _compute_cost(first: Record, second: Record, lag_s: float) -> float:
         first.velocity_m_s if first.view_count > second.view_count else second.velocity_m_s
     )
     offset_m = first.position_m - second.position_m - lag_s * velocity_m_s
-    variance_m2 = first.variance_m2 + second.variance_m2 + _SPEED_VARIANCE_M2_S2 * lag_s**2
+    variance_m2 = max(first.variance_m2, _SCATTER_FACTOR * first.scatter_m2)
+    variance_m2 += max(second.variance_m2, _SCATTER_FACTOR * second.scatter_m2)
+    variance_m2 += _SPEED_VARIANCE_M2_S2 * lag_s**2
     group = _find_class_group(first)
     min_variance_m2 = _MIN_GATES_M[int(group > BUS)] ** 2 / _MAX_COST
     cost = (offset_m.real**2 + offset_m.imag**2) / max(variance_m2, min_variance_m2)

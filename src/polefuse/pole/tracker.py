@@ -47,6 +47,10 @@ _MAX_ROUNDING_STEP_M: Final = 0.11
 # One slower object may exceed that step, since some detectors hold an object once it is slow.
 _FAST_SPEED_M_S: Final = 3.0
 _MIN_CHANGING_VIEW_COUNT: Final = 3
+# A detection's stated variance is only assumed, so its sensor's measured scatter is a floor on it.
+_SCATTER_RETENTION: Final = 0.995  # per sample
+_MAX_SCATTER_M2: Final = 1.0
+_MIN_SCATTER_VIEW_COUNT: Final = 2
 _NO_IMAGE: Final = -1.0  # replaces the elapsed time of a sensor that a view lacks
 
 # The covariance of position and speed along one axis.
@@ -96,6 +100,7 @@ TOKEN: Final = np.dtype(
         ("confidence", "f4"),  # that the candidate is real, from its whole track
         ("view_count", "f4"),  # of its track
         ("variance_m2", "f4"),  # summed over both axes; infinite without a position
+        ("scatter_m2", "f4"),  # of its sensor, summed over both axes; 0 for feature tokens
         ("range_m", "f4"),
         ("radial_speed_m_s", "f4"),
         ("surprise", "f4"),  # its squared distance from its track, in variances
@@ -140,7 +145,7 @@ def is_finite(value: float) -> bool:
 
 @internal_kernel
 def _read_detection(
-    detection: Record, measurements: Measurements, row: int, location_m: complex
+    detection: Record, measurements: Measurements, row: int, location_m: complex, floor_m2: float
 ) -> None:
     covariance = measurements.position_covariance_m2[row]
     position_m = complex(measurements.position_xy_m[row, 0], measurements.position_xy_m[row, 1])
@@ -155,8 +160,8 @@ def _read_detection(
         radial_m2 = cosine**2 * covariance[XX] + sine**2 * covariance[YY]
         radial_m2 += 2 * cosine * sine * covariance[XY]
         tangential_m2 = covariance[XX] + covariance[YY] - radial_m2
-    detection.radial_m2 = max(radial_m2, _MIN_VARIANCE_M2)
-    detection.tangential_m2 = max(tangential_m2, _MIN_VARIANCE_M2)
+    detection.radial_m2 = max(radial_m2, floor_m2)
+    detection.tangential_m2 = max(tangential_m2, floor_m2)
     detection.radial_speed_m_s = measurements.radial_speed_m_s[row]
     detection.radial_speed_m2_s2 = measurements.radial_speed_variance_m2_s2[row]
     probabilities, total = detection.class_probabilities, 1e-30
@@ -386,14 +391,39 @@ def _is_saturated(tokens: Records) -> bool:
     return object_count > _SATURATION_CONFIDENCE * len(tokens)
 
 
+@internal_kernel
+def _get_scatter(scatters: NDArray[np.float64], sensor: int) -> float:
+    """Return the sensor's variance per axis. scatters [sensor, 2] has a sum and its weight."""
+    if not len(scatters):
+        return 0.0
+    return float(min(max(scatters[sensor, 0] / (scatters[sensor, 1] + 1), 0.0), _MAX_SCATTER_M2))
+
+
+@internal_kernel
+def _measure_scatter(scatters: NDArray[np.float64], track: Record, detection: Record) -> None:
+    """Add the innovation, less the track's variance. Near and settled tracks weigh the most."""
+    if len(scatters) and track.view_count >= _MIN_SCATTER_VIEW_COUNT:
+        track_m2 = (track.radial.position_m2 + track.tangential.position_m2) / 2
+        weight = 1 / (track_m2 + (detection.radial_m2 + detection.tangential_m2) / 2) ** 2
+        sample_m2 = abs(detection.position_m - track.position_m) ** 2 / 2 - track_m2
+        sums = scatters[detection.sensor]
+        sums[0] = _SCATTER_RETENTION * sums[0] + weight * sample_m2
+        sums[1] = _SCATTER_RETENTION * sums[1] + weight
+
+
 @kernel
 def _update_tracks(
-    tracks: Records, detections: Records, rows: NDArray[np.int64], tokens: Records
+    tracks: Records,
+    scatters: NDArray[np.float64],
+    detections: Records,
+    rows: NDArray[np.int64],
+    tokens: Records,
 ) -> NDArray[np.int64]:
     """Return each detection's token index, and store its entry of rows as that token's source."""
     indices = _match_detections(tracks, detections)
     for position, index in enumerate(indices):
         if index != NO_ROW:
+            _measure_scatter(scatters, tracks[index], detections[position])
             _update_track(tracks[index], detections[position])
             tokens[index].source_row = rows[position]
     for position, row in enumerate(rows):
@@ -407,6 +437,7 @@ def _update_tracks(
 @kernel
 def _track_tokens(
     tracks: Records,
+    scatters: NDArray[np.float64],
     tables: TablesReference,
     encoded: tuple[NDArray[np.uint16], NDArray[np.float32], NDArray[np.float32]],
     rows: NDArray[np.int64],
@@ -423,7 +454,8 @@ def _track_tokens(
     detections, tokens = np.empty(len(rows), _DETECTION), np.zeros(len(tracks), TOKEN)
     for position, row in enumerate(rows):
         location_m = complex(location_xy_m[row, 0], location_xy_m[row, 1])
-        _read_detection(detections[position], measurements, position, location_m)
+        floor_m2 = max(_get_scatter(scatters, row_sensors[row]), _MIN_VARIANCE_M2)
+        _read_detection(detections[position], measurements, position, location_m, floor_m2)
         detections[position].sensor = row_sensors[row]
     for index, track in enumerate(tracks):
         tokens[index].source_row, track.is_missed = NO_ROW, track.unseen_s > 0
@@ -433,11 +465,12 @@ def _track_tokens(
         _predict_axis(track.radial, period_s)
         _predict_axis(track.tangential, period_s)
     ordered_bits = np.empty_like(token_bits)
-    for position, index in enumerate(_update_tracks(tracks, detections, rows, tokens)):
+    for position, index in enumerate(_update_tracks(tracks, scatters, detections, rows, tokens)):
         token, row = tokens[index], rows[position]
         _describe_token(token, tracks[index], measurements, position, object_log_odds)
         detection = detections[position]
         token.salience, token.range_m = salience[row], detection.range_m
+        token.scatter_m2 = 2 * _get_scatter(scatters, detection.sensor)
         residual_m = (detection.position_m - token.position_m) * detection.direction.conjugate()
         surprise = residual_m.real**2 / detection.radial_m2
         token.surprise = min(surprise + residual_m.imag**2 / detection.tangential_m2, _MATCH_GATE)
@@ -457,6 +490,7 @@ class TokenTracker:
         self.bundle = bundle
         self._tracks = np.zeros(TOKENS_PER_POLE, _TRACK)
         self._tracks["unseen_s"] = 2 * _TRACK_TIMEOUT_S
+        self._scatters = np.zeros((MAX_SENSORS_PER_POLE * bool(bundle.sensor_parameters), 2))
         self._newest_tokens = np.zeros(TOKENS_PER_POLE, TOKEN)
         self._capture_times_ns = [0] * MAX_SENSORS_PER_POLE
 
@@ -478,7 +512,7 @@ class TokenTracker:
             self._capture_times_ns[sensor] = capture_ns
         arrays = bundle.get_token_bits(encoded.tokens), encoded.salience, encoded.location_xy_m
         inputs = arrays, rows, row_sensors, elapsed_s, bundle.object_log_odds
-        view = TrackedView(*_track_tokens(self._tracks, bundle.reference, *inputs))
+        view = TrackedView(*_track_tokens(self._tracks, self._scatters, bundle.reference, *inputs))
         tokens, is_held = view.tokens, view.sources["is_held"]
         if is_held.any():
             tokens = tokens.copy()
