@@ -45,7 +45,7 @@ def _build_sensor_table(fit: SiteFit) -> Table:
         table.add_row(
             str(pole),
             Text(sensor),
-            f"{1000 * item.latency_s:.0f}" if item else "too few matches",
+            f"{1000 * item.latency_s:.0f}" if item else "not fitted",
             f"{math.degrees(item.field_width_rad):.0f}" if item else "-",
             _format_figure(quality.matched_fraction, "{:.0%}"),
             _format_figure(quality.radial_error_m, "{:.2f}"),
@@ -67,5 +67,10 @@ def fit_recording(directory: Path, output_directory: Path) -> None:
         elif item.latency_s < -_CLOCK_TOLERANCE_S:
             print(f"Pole {item.pole}: the clock of {item.sensor!r:.60} is behind; synchronize it")
     print("\nmAP in the held-out time, without a radio")
-    for label, scores in describe_comparison(fit.accuracy, fit.baselines).items():
+    for label, scores in describe_comparison(fit.score.accuracy, fit.baselines).items():
         print(f"  {label:26}{scores}")
+    print("\nMissed, false and misclassified objects per 100 in the held-out time, at score 0.5")
+    for label, score in ("This bundle", fit.score), ("Shipped bundle", fit.shipped_score):
+        print(f"  {label:26}{score.errors_per_100:.1f}")
+    if fit.is_shipped:
+        print("The calibration did not beat the shipped values, so the bundle keeps those.")

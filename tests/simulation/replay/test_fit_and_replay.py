@@ -3,6 +3,7 @@ import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from polefuse.cli.main import build_application
@@ -11,13 +12,27 @@ from polefuse.codec.sensor_calibration import read_sensor_settings
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.errors import InputError
 from polefuse.fusion.parameters import FilterParameters
+from polefuse.fusion.vehicle_boxes.reference_points import NEAR_CORNER
 from polefuse.pole import NoView
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.preparation import create_world, load_inputs
+from polefuse.simulation.replay import site_fit
+from polefuse.simulation.replay.files import load_recording
+from polefuse.simulation.replay.samples import iterate_samples
+from polefuse.simulation.replay.tuning import build_untuned_values
 from polefuse.simulation.scenario import CutPoles
 from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.training.sensor_fit import fit_sensor
+from polefuse.training.sensor_quality import check_poles, describe_misfit, measure_sensor_quality
 from tests.support.commands import run_command
-from tests.support.simulation.recordings import POLES, SENSORS, edit_rows, write_recording
+from tests.support.fusion.near_sides import find_near_side
+from tests.support.simulation.recordings import (
+    POLES,
+    SENSORS,
+    edit_rows,
+    write_recording,
+    write_rows,
+)
 
 
 def invoke_command(*arguments):
@@ -121,6 +136,46 @@ def test_events_select_among_the_poles_of_the_recording(directory):
 def test_bundle_for_feature_tokens_is_refused(directory):
     with pytest.raises(InputError, match="reads feature tokens, not detections"):
         load_inputs(build_scenario(directory, "dense"))
+
+
+def test_fit_that_is_worse_than_the_shipped_bundle_keeps_its_values(directory, monkeypatch):
+    def fit_wrongly(default, _):
+        """Return a range error of 1.2 m, and variances that cover it."""
+        bias_weights = (1.2, *default.bias_weights[0][1:]), default.bias_weights[1]
+        noise_weights = ((2.0, *default.noise_weights[0][1:]),) * 2
+        return replace(default, bias_weights=bias_weights, noise_weights=noise_weights)
+
+    monkeypatch.setattr(site_fit, "fit_sensor", fit_wrongly)
+    monkeypatch.setattr(site_fit, "tune_fusion", lambda _: build_untuned_values(shipped))
+    monkeypatch.setattr(site_fit, "tune_baselines", lambda _: {})
+    shipped = load_bundle("detections")
+    output = invoke_command("fit", directory, "--output", directory / "bundle")
+    bundle = load_bundle(directory / "bundle")
+    assert "did not beat the shipped values" in output
+    assert bundle.fusion_parameters == shipped.fusion_parameters
+    assert read_sensor_settings(bundle) == read_sensor_settings(shipped)
+
+
+def test_camera_that_reports_the_near_corner_works_although_its_calibration_fails(tmp_path):
+    """The calibration is fitted on one street, and the held-out cars use the other."""
+    random, pole_m, detections, truth = np.random.default_rng(0), -11 - 11j, [], []
+    for time_s in np.arange(200) / 5:
+        axis = 1 if time_s < 30 else 1j
+        centre_m = axis * complex(4 * (time_s % 5) + 5, -2)
+        xy = find_near_side(NEAR_CORNER, pole_m, centre_m, axis, (4.5, 1.8)) - pole_m
+        detections.append((time_s, 0, *random.normal([xy.real, xy.imag], 0.05), 0.9, "car"))
+        truth.append((time_s, 0, int(time_s // 5), "car", centre_m.real, centre_m.imag))
+    write_rows(
+        tmp_path / "poles.csv", "pole intersection x_m y_m heading_rad", [(0, 0, -11, -11, 0)]
+    )
+    write_rows(tmp_path / "detections.csv", "time_s pole x_m y_m score class", detections)
+    write_rows(tmp_path / "truth.csv", "time_s intersection id class x_m y_m", truth)
+    recording, split_ns = load_recording(tmp_path), 300 * FRAME_PERIOD_NS
+    [fitted] = iterate_samples(recording, range(split_ns))
+    [(_, held_out)] = iterate_samples(recording, range(split_ns, 2 * split_ns))
+    quality = measure_sensor_quality(fit_sensor(*fitted), held_out)
+    assert describe_misfit(quality) and quality.on_body_fraction > 0.95
+    check_poles({(0, "camera"): quality}, "held-out")
 
 
 def move_pole_late(row):

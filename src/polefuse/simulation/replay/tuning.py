@@ -4,7 +4,7 @@ import dataclasses
 import functools
 import math
 from collections.abc import Mapping, Sequence
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import msgspec
 import numpy as np
@@ -12,12 +12,12 @@ from msgspec.structs import replace
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.codec.decoding import read_measurements
-from polefuse.codec.sensor_calibration import SensorSettings
+from polefuse.codec.sensor_calibration import SensorSettings, read_sensor_settings
 from polefuse.constants import FRAME_PERIOD_NS, FRAME_PERIOD_S, SECOND_NS, TOKENS_PER_POLE
 from polefuse.evaluation.baselines import BASELINE_NAMES, compute_object_score, count_objects
 from polefuse.evaluation.columns import Columns, concatenate_columns, select_rows
 from polefuse.evaluation.matching import UNMATCHED, Matches
-from polefuse.evaluation.object_errors import MIN_ACTING_SCORE
+from polefuse.evaluation.object_errors import MIN_ACTING_SCORE, count_object_errors
 from polefuse.evaluation.plain_tracker import TRACKER_CHOICES, TrackerParameters, search_parameters
 from polefuse.evaluation.scoring import (
     HAZARD_WEIGHT,
@@ -68,6 +68,8 @@ _START: Final[Values] = {
     "min_probability": 0.5,
     "clock_drift_s": 0.0,
 }
+# The bundle's own parameters, unlike _START, which also sets the published covariance.
+SHIPPED_VALUES: Final[Values] = {}
 _MAX_PARAMETER_VALUE: Final = 1e6
 _ELLIPSE_COVERAGE: Final = 0.95
 _COMMON_ERROR_M: Final = 0.1  # that all poles share, and that fusion cannot average out
@@ -77,6 +79,30 @@ _MIN_GAIN: Final = 0.08  # points of accuracy; a smaller gain leaves the shipped
 _GAIN_STANDARD_ERRORS: Final = 2.0
 _BLOCK_COUNT: Final = 6
 _MIN_HAZARD_COUNT: Final = 100  # true pair-frames; with fewer, hazard AP is too noisy to tune on
+# Points of accuracy per error in 100 objects at a score of 0.5, where AP hardly sees false ones.
+_ERROR_WEIGHT: Final = 0.5
+
+
+class FusionCounts(NamedTuple):
+    """The comparison of fusion with the truth of one excerpt."""
+
+    scores: ScoreCounts  # by block of time
+    errors: FloatArray  # [block, field of ObjectErrorCounts]
+    squared_distances: FloatArray  # Mahalanobis, of the matched objects
+
+
+class FusionScore(NamedTuple):
+    """The figures of fusion on some excerpts."""
+
+    accuracy: Accuracy
+    object_score: float  # see compute_object_score
+    errors_per_100: float  # missed, false and misclassified objects at a score of 0.5
+    covariance_scale: float  # the factor that gives the ellipses _ELLIPSE_COVERAGE
+
+
+def _compute_error_rate(errors: FloatArray) -> float:
+    true_count, *error_counts = errors.sum(axis=0)
+    return float(100 * sum(error_counts) / max(true_count, 1))
 
 
 def _label_rows(table: Columns, intersection: int, step: int) -> Columns:
@@ -141,12 +167,13 @@ class Excerpt:
             )
         return max(choices, key=compute_object_score)
 
-    def count_fusion(self, values: Values) -> tuple[ScoreCounts, FloatArray]:
-        """Return fusion's counts by block of time, and its squared Mahalanobis errors."""
+    def count_fusion(self, values: Values) -> FusionCounts:
+        """Play the excerpt with the tuned values, or with SHIPPED_VALUES."""
         parameters = build_fusion_parameters(self._bundle, values)
         bundle = dataclasses.replace(self._bundle, fusion_parameters=parameters)
         fusion, frames = SectorFusion(self._layout, bundle), []
-        batches = self._get_batches(values["min_probability"], values["log_odds_scale"])
+        settings = apply_values(self._settings, values)
+        batches = self._get_batches(settings.min_probability, settings.log_odds_scale)
         for step, batch in zip(self._steps, batches, strict=True):
             fused = fusion.fuse_frame(step, *batch)
             if step in self._scored_steps:
@@ -158,14 +185,25 @@ class Excerpt:
         is_matched = (matches.truth_rows != UNMATCHED) & (objects["score"] >= MIN_ACTING_SCORE)
         is_matched &= matches.is_prediction_scored
         truth = select_rows(self._true_objects, matches.truth_rows[is_matched])
-        return counts, compute_squared_distances(select_rows(objects, is_matched), truth)
+        distances = compute_squared_distances(select_rows(objects, is_matched), truth)
+        return FusionCounts(counts, self._count_errors(objects), distances)
+
+    def _find_blocks(self, table: Columns) -> Any:
+        steps = self._scored_steps
+        return (table["frame"] - steps.start) * _BLOCK_COUNT // len(steps)
+
+    def _count_errors(self, objects: Columns) -> FloatArray:
+        tables, errors = (objects, self._true_objects), []
+        for block in range(_BLOCK_COUNT):
+            own, truth = (select_rows(table, self._find_blocks(table) == block) for table in tables)
+            errors.append(count_object_errors(own, truth, self._areas))
+        return np.array(errors, float)
 
     def _count_blocks(self, counts: ScoreCounts, *tables: Columns) -> list[Matches]:
         """Match the tables of predictions and truth, with each block as its own intersection."""
-        blocks, steps = np.arange(_BLOCK_COUNT), self._scored_steps
+        blocks = np.arange(_BLOCK_COUNT)
         predictions, truth = (
-            {**table, "intersection": (table["frame"] - steps.start) * _BLOCK_COUNT // len(steps)}
-            for table in tables
+            {**table, "intersection": self._find_blocks(table)} for table in tables
         )
         polygon_m = self._areas.get(self._intersection)
         areas = {} if polygon_m is None else dict.fromkeys(range(_BLOCK_COUNT), polygon_m)
@@ -215,13 +253,14 @@ class Excerpt:
 
 def apply_values(settings: SensorSettings, values: Values) -> SensorSettings:
     """Return settings with the tuned values that the encoder applies."""
-    return replace(
-        settings, min_probability=values["min_probability"], log_odds_scale=values["log_odds_scale"]
-    )
+    names = values.keys() & {"min_probability", "log_odds_scale"}
+    return replace(settings, **{name: values[name] for name in names})
 
 
 def build_fusion_parameters(bundle: ModelBundle, values: Values) -> dict[str, Any]:
     """Return the fusion.json that applies the tuned values to the parameters of bundle."""
+    if values == SHIPPED_VALUES:
+        return dict(bundle.fusion_parameters)
     sections = select_fusion_parameters(bundle)
     shipped = msgspec.to_builtins(msgspec.convert(sections.get("filter", {}), FilterParameters))
     changes = {
@@ -253,14 +292,17 @@ def build_fusion_parameters(bundle: ModelBundle, values: Values) -> dict[str, An
     }
 
 
-def score_fusion(excerpts: Sequence[Excerpt], values: Values) -> tuple[Accuracy, float]:
-    """Return the accuracy, and the factor on the covariance that gives it _ELLIPSE_COVERAGE."""
-    parts, distances = zip(*(excerpt.count_fusion(values) for excerpt in excerpts), strict=True)
+def score_fusion(excerpts: Sequence[Excerpt], values: Values) -> FusionScore:
+    """Return the pooled figures of excerpts."""
+    parts, errors, distances = zip(
+        *(excerpt.count_fusion(values) for excerpt in excerpts), strict=True
+    )
     squares = np.concatenate(distances)
     factor = (
         float(np.quantile(squares, _ELLIPSE_COVERAGE)) / ELLIPSE_LIMIT if len(squares) else math.nan
     )
-    return compute_accuracy(sum_counts(parts)), factor
+    totals, error_rate = sum_counts(parts), _compute_error_rate(np.concatenate(errors))
+    return FusionScore(compute_accuracy(totals), compute_object_score(totals), error_rate, factor)
 
 
 def compute_gain_bound(gains: FloatArray) -> float:
@@ -269,16 +311,18 @@ def compute_gain_bound(gains: FloatArray) -> float:
 
 
 def tune_fusion(excerpts: Sequence[Excerpt]) -> Values:
-    """Return the values of _CHOICES with the largest reliable gain, including mAP at 0.5 m."""
+    """Return the values of _CHOICES with the largest reliable gain in AP and in errors at 0.5."""
     has_hazards = sum(excerpt.true_hazard_count for excerpt in excerpts) >= _MIN_HAZARD_COUNT
     weight, blocks = HAZARD_WEIGHT * has_hazards, np.arange(_BLOCK_COUNT)
 
     def compute_scores(values: Values) -> FloatArray:
-        totals, scores = sum_counts([item.count_fusion(values)[0] for item in excerpts]), []
+        parts, errors, _ = zip(*(item.count_fusion(values) for item in excerpts), strict=True)
+        totals, error_totals, scores = sum_counts(parts), np.sum(errors, axis=0), []
         for rows in blocks, *(np.delete(blocks, block) for block in blocks):
             counts = totals.pool_intersections(rows)
             hazard_ap = compute_accuracy(counts).hazard_ap or 0
-            scores.append((1 - weight) * compute_object_score(counts) + weight * hazard_ap)
+            score = (1 - weight) * compute_object_score(counts) + weight * hazard_ap
+            scores.append(score - _ERROR_WEIGHT * _compute_error_rate(error_totals[rows]))
         return np.array(scores)
 
     choices, start_scores = dict(_CHOICES), compute_scores(_START)
@@ -291,6 +335,12 @@ def tune_fusion(excerpts: Sequence[Excerpt]) -> Values:
         lambda values: compute_gain_bound(compute_scores(values) - start_scores),
         _MIN_GAIN,
     )
+
+
+def build_untuned_values(bundle: ModelBundle) -> Values:
+    """Return the values with which a fitted calibration runs on the bundle's own filter."""
+    settings = read_sensor_settings(bundle)
+    return {**_START, "min_probability": settings.min_probability}
 
 
 def score_baseline(excerpts: Sequence[Excerpt], name: str, values: Values) -> ScoreCounts:
