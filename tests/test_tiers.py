@@ -1,6 +1,7 @@
 """The selection of the tests that `make test` runs."""
 
 import json
+import re
 import subprocess
 import sys
 
@@ -45,7 +46,7 @@ def test_tiers_run_each_test_once_and_record_it(tmp_path):
         options = [f"--tier={tier}", f"--record-durations={tmp_path / 'durations.json'}"]
         command = [sys.executable, "-m", "pytest", "-v", *options, "tests/config/test_zones.py"]
         completed = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
-        return [line.split(" PASSED")[0] for line in completed.stdout.splitlines() if "::" in line]
+        return re.findall(r"^(tests/.+) PASSED", completed.stdout, re.MULTILINE)
 
     (tmp_path / "durations.json").write_text('{"tests/test_deleted.py": {"test_deleted": 1}}')
     all_tests = run_tier("all")

@@ -39,10 +39,11 @@ def select_quick_cases(cases, durations, promise_functions):
             counts[key] = max(1, int(_PROMISE_BUDGET_S / case_s))
         elif first_s <= _FUNCTION_BUDGET_S and not first.uses_processes:
             counts[key] = int(_FUNCTION_BUDGET_S / case_s)
-        if first_s <= _MODULE_MINIMUM_LIMIT_S and not first.uses_processes:
+        is_recorded = durations.is_recorded(*key)
+        if is_recorded and first_s <= _MODULE_MINIMUM_LIMIT_S and not first.uses_processes:
             modules[module].append((first_s, key))
         directory = PurePosixPath(module).parent, first.uses_processes
-        directories[directory].append((not durations.is_recorded(*key), first_s, key))
+        directories[directory].append((not is_recorded, first_s, key))
     for candidates in (*modules.values(), *directories.values()):
         counts.setdefault(min(candidates)[-1], 1)
     return {
