@@ -104,7 +104,7 @@ class Benchmark:
         with contextlib.ExitStack() as stack:
             # With their host records, the nodes would refuse the history that fill_sector writes.
             cache_path = stack.enter_context(tempfile.TemporaryDirectory())
-            environment = os.environ | {"CACHE_DIRECTORY": cache_path}
+            environment = os.environ | {"POLEFUSE_HOST_DIRECTORY": cache_path}
             for node in self.site.nodes:
                 options = ["--site", self.directory.path, "--data", self.path / node.name]
                 log = stack.enter_context((self.path / f"{node.name}.log").open("w"))

@@ -78,6 +78,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Two data directories of sector {{ $labels.sector }} were replaced"
+      - alert: PolefuseBackupOld
+        expr: time() - polefuse_last_backup_timestamp_seconds > 3 * 3600
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has had no complete backup for five hours, or none at all"
+      - alert: PolefuseTokenExpiring
+        expr: min(polefuse_token_expiry_timestamp_seconds) - time() < 14 * 86400
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "An API token expires within 14 days"
       - alert: PolefuseReplicationLag
         expr: max by (instance) (polefuse_replication_lag_frames) > 100
         for: 15m

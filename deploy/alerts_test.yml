@@ -46,3 +46,21 @@ tests:
           - {labels: '{alertname="PolefuseAdapterDown", instance="d"}', value: 1}
           - {labels: '{alertname="PolefuseControllerNotDriven"}', value: 1}
           - {labels: '{alertname="PolefuseZonesUnobserved"}', value: 1}
+  - name: hourly backups, backups that have stopped, none at all, and a token with 10 days left
+    interval: 1m
+    input_series:
+      - {series: 'polefuse_last_backup_timestamp_seconds{instance="a"}', values: -3600+60x400}
+      - {series: 'polefuse_last_backup_timestamp_seconds{instance="b"}', values: 3600x400}
+      - {series: 'polefuse_last_backup_timestamp_seconds{instance="c"}', values: 0x400}
+      - {series: 'polefuse_token_expiry_timestamp_seconds{instance="a"}', values: 8640000x330 864000x69}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4h, exp_samples: []}
+      - expr: *firing
+        eval_time: 320m
+        exp_samples: [{labels: '{alertname="PolefuseBackupOld", instance="c"}', value: 1}]
+      - expr: *firing
+        eval_time: 380m
+        exp_samples:
+          - {labels: '{alertname="PolefuseBackupOld", instance="b"}', value: 1}
+          - {labels: '{alertname="PolefuseBackupOld", instance="c"}', value: 1}
+          - {labels: '{alertname="PolefuseTokenExpiring"}', value: 1}

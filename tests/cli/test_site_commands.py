@@ -7,8 +7,9 @@ import statistics
 import pytest
 from msgspec.structs import replace
 
-from polefuse.admin.administrator import Administrator
+from polefuse.admin.access_changes import change_access
 from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.connection import SiteConnection
 from polefuse.config.site_directory import SiteDirectory
 from tests.support.process_cluster import Cluster, find_free_port
 
@@ -66,10 +67,10 @@ def test_pole_keeps_its_key_if_no_new_one_can_be_derived(cluster, old_copy):
 
 
 def test_concurrent_change_is_reported(cluster, old_copy):
-    administrator = Administrator(old_copy, print)
+    connection = SiteConnection(old_copy, print)
     cluster.run_command("keys", "revoke-pole", "id:6")
     with pytest.raises(ClusterError, match="another administrator's change"):
-        administrator.change_access(replace(administrator.access, revoked_poles=frozenset({7})))
+        change_access(connection, replace(connection.access, revoked_poles=frozenset({7})))
 
 
 def test_rebalance_sets_load_factors_from_cpu_time(cluster, tmp_path):

@@ -9,12 +9,14 @@ import sys
 import time
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from polefuse.config.certificates import create_authority
 from polefuse.config.revisions import compute_checksum, is_decided
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
+from polefuse.server.configuration.files import StoredConfiguration
 from tests.support.archives import extract_archive
 from tests.support.process_cluster import Cluster, find_free_port, wait_until
 
@@ -44,6 +46,10 @@ def assign_free_ports(path):
     directory, ports = SiteDirectory(path / "site"), {}
     site, paths = directory.load_site(), [directory.site_path, *path.rglob("configuration*.json")]
     assert not site.lineage or (is_decided(site) and is_decided(directory.load_access()))
+    stored_files = {
+        item: msgspec.json.decode(item.read_bytes(), type=StoredConfiguration)
+        for item in path.rglob("configuration.json")
+    }
     for item in paths:
         text = re.sub(
             r'(\bport = |"port":)(\d+)',
@@ -54,6 +60,11 @@ def assign_free_ports(path):
     checksum = compute_checksum(directory.load_site())
     for item in paths if site.lineage else ():
         item.write_text(item.read_text().replace(site.lineage[-1], checksum))
+    for item, stored in stored_files.items():
+        changed = msgspec.json.decode(item.read_bytes(), type=StoredConfiguration)
+        assert stored.is_intact
+        if stored.checksum:
+            item.write_text(item.read_text().replace(stored.checksum, changed.compute_checksum()))
 
 
 class ReleasedCluster(Cluster):
@@ -108,11 +119,11 @@ class ReleasedCluster(Cluster):
 
 
 @pytest.fixture(autouse=True)
-def set_cache_directory(tmp_path, monkeypatch):
-    monkeypatch.setenv("CACHE_DIRECTORY", str(tmp_path / "cache"))
+def set_host_directory(tmp_path, monkeypatch):
+    monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "cache"))
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_released_site_rereads_identically_and_can_be_changed_and_rebuilt(tmp_path, version):
     cluster = ReleasedCluster(tmp_path, version)
     results = list(map(json.loads, cluster.expected.splitlines()))
@@ -125,8 +136,9 @@ def test_released_site_rereads_identically_and_can_be_changed_and_rebuilt(tmp_pa
         cluster.check_history()
 
 
-def test_released_backup_restores_results_and_revocations(tmp_path):
-    cluster = ReleasedCluster(tmp_path, "0.2.0")
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
+def test_released_backup_restores_results_and_revocations(tmp_path, version):
+    cluster = ReleasedCluster(tmp_path, version)
     shutil.rmtree(tmp_path / "cache")
     with contextlib.ExitStack() as stack:
         stack.push(cluster)
@@ -135,7 +147,7 @@ def test_released_backup_restores_results_and_revocations(tmp_path):
             shutil.copytree(tmp_path / "backups" / node.name, tmp_path / node.name)
             cluster.start_node(node.name)
             cluster.wait_until_ready("/healthz")
-        cluster.run_command("site", "restore", "--yes")
+        cluster.run_command("site", "restore", "--keep-credentials", "--yes")
         cluster.wait_until_ready()
         cluster.check_history()
         headers = {"Authorization": f"Bearer {(tmp_path / 'revoked.token').read_text().strip()}"}

@@ -13,7 +13,7 @@ pytestmark = pytest.mark.processes
 
 @pytest.fixture
 def cluster(tmp_path, monkeypatch):
-    monkeypatch.setenv("CACHE_DIRECTORY", str(tmp_path / "cache"))
+    monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "cache"))
     with Cluster(tmp_path, 1, 1) as running:
         yield running
 

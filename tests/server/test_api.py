@@ -122,7 +122,7 @@ def test_responses_match_the_openapi_description(cluster, results):
         "hash": json.loads(results[frame])["model_hash"],
     }
     query = f"?first_frame={frame}&last_frame={frame}&until={frame}"
-    for name in ("proposal", "permits"):
+    for name in ("proposal", "permits", "restore"):
         assert list(document["paths"].pop(f"/v1/admin/{name}")) == ["put"]
     for template, operations in document["paths"].items():
         operation = operations["get"]

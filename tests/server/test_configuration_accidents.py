@@ -8,7 +8,9 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from polefuse.admin.administrator import Administrator
+from polefuse.admin import site_changes
+from polefuse.admin.connection import SiteConnection
+from polefuse.admin.site_changes import change_site
 from polefuse.config import site_edits
 from polefuse.config.site import Replica
 from polefuse.config.site_directory import SiteDirectory
@@ -50,17 +52,19 @@ def test_concurrent_commands_are_serialized_or_refused(cluster):
     assert fetch_sector(cluster, "n0")["budget_bytes"] / 12_500 in applied
 
 
-def test_command_that_finishes_last_keeps_a_later_revision_in_the_site_directory(cluster):
-    first = Administrator(cluster.directory, print)
-    apply_steps = first._apply_steps
+def test_command_that_finishes_last_keeps_a_later_revision_in_the_site_directory(
+    cluster, monkeypatch
+):
+    first = SiteConnection(cluster.directory, print)
+    apply_steps = site_changes._apply_steps
 
     def apply_steps_before_another_command(*arguments):
         apply_steps(*arguments)
         cluster.run_command("site", "set-budget", 0, 7)
         cluster.run_command("keys", "add-token", "later")
 
-    first._apply_steps = apply_steps_before_another_command
-    first.change_site(site_edits.set_budget(first.site, "0", 6))
+    monkeypatch.setattr(site_changes, "_apply_steps", apply_steps_before_another_command)
+    change_site(first, site_edits.set_budget(first.site, "0", 6))
     assert cluster.directory.load_site().sectors[0].budget_mbit_s == 7
     assert cluster.directory.load_access().tokens[-1].name == "later"
 

@@ -1,5 +1,7 @@
 """Each revision has one content, whatever happens to the commands that propose it."""
 
+import itertools
+import shutil
 import time
 
 import pytest
@@ -14,7 +16,7 @@ from polefuse.config.site import Replica
 from polefuse.config.site_file import format_site, parse_site
 from polefuse.config.votes import Proposal, compute_vote_weights
 from polefuse.errors import InputError
-from polefuse.server.configuration import store as configuration_store
+from polefuse.server.configuration import files
 from polefuse.server.configuration.store import ConfigurationStore
 from polefuse.server.runtime.worker_configuration import build_worker_configurations
 from tests.support.server.configuration_rounds import (
@@ -38,9 +40,7 @@ def replace_two_members(site):
 @pytest.fixture
 def count_violations(tmp_path, monkeypatch):
     monkeypatch.setattr(time, "sleep", lambda _: None)
-    monkeypatch.setattr(
-        configuration_store, "replace_file", lambda path, text: path.write_text(text)
-    )
+    monkeypatch.setattr(files, "replace_file", lambda path, content: path.write_bytes(content))
 
     def run_schedules(has_pulls=False):
         violation_count = revision_count = 0
@@ -149,7 +149,7 @@ def test_damaged_file_is_neither_used_nor_replaced_until_a_peer_answers(tmp_path
     content[content.index(text.encode()) + len(text)] ^= 4
     path.write_bytes(content)
     for _ in range(2):
-        store = ConfigurationStore(tmp_path, 0, INITIAL, tmp_path)
+        store = ConfigurationStore(tmp_path, 0, INITIAL, tmp_path / "new-host")
         assert (store.configuration, store.is_verified) == (INITIAL, False)
     store.adopt_configuration(stored)
     store.save_configuration()
@@ -169,18 +169,19 @@ def test_vote_is_never_durable_before_its_base(tmp_path):
     store, base = ConfigurationStore(tmp_path, 0, INITIAL, tmp_path), change_budget(INITIAL, 5)
     store.adopt_configuration(base)
     store.record_vote(Proposal(base.compute_checksum(), (7, 0)))
+    store.save_configuration()
     restarted = ConfigurationStore(tmp_path, 0, INITIAL, tmp_path)
     assert restarted.record_vote(Proposal(base.compute_checksum(), (1, 0))).promised == (7, 0)
 
 
-def test_revision_from_another_line_of_changes_is_refused():
+def test_revision_from_another_branch_is_refused():
     other = change_budget(change_budget(INITIAL, 6), 7)
     with pytest.raises(InputError, match="does not follow from the revision in use, 2"):
         merge_configurations(change_budget(INITIAL, 5), other)
 
 
 @pytest.mark.parametrize("change_count", [17, 100])
-def test_distant_revision_is_accepted_only_from_the_same_line_of_changes(change_count):
+def test_distant_revision_is_accepted_only_from_the_same_branch(change_count):
     other = first = change_budget(INITIAL, 6)
     for index in range(change_count):
         other = change_budget(other, 7 + index)
@@ -203,50 +204,52 @@ def test_vote_outlives_the_data_directory(tmp_path):
     assert proposer.decide_successor(change_budget(INITIAL, 6)) == first
 
 
-def test_node_that_lost_later_revisions_votes_only_with_all_others(tmp_path, monkeypatch):
+def decide_changes(cluster, voter_ids, successors):
+    """Decide each of successors on voter_ids alone, starting from INITIAL."""
+    for base, successor in itertools.pairwise((INITIAL, *successors)):
+        proposer = ConfigurationProposer(cluster, base, voter_ids)
+        assert proposer.decide_successor(successor) == successor
+        cluster.push_configuration(list(map(SITE.get_node, voter_ids)), successor)
+
+
+def lose_both_configurations(cluster, node):
+    """Leave node with only the host's copy of its vote."""
+    shutil.rmtree(cluster.path / f"host-{node}/configurations")
+    empty_data_directory(cluster, node)
+
+
+@pytest.mark.parametrize("emptied_count", [1, 2, 3])
+def test_decided_revisions_outlive_all_data_directories(tmp_path, emptied_count):
+    cluster, first = ReliableCluster(tmp_path, 0), change_budget(INITIAL, 5)
+    decide_changes(cluster, MEMBERS[1:], (first, last := change_budget(first, 6)))
+    for node in MEMBERS[::-1][:emptied_count]:
+        empty_data_directory(cluster, node)
+    for voter_ids in (MEMBERS[:2], MEMBERS[::2], MEMBERS):
+        proposer = ConfigurationProposer(cluster, INITIAL, voter_ids)
+        assert proposer.decide_successor(change_budget(INITIAL, 7)) == last
+
+
+def test_node_that_lost_the_base_of_its_vote_votes_only_in_that_round(tmp_path, monkeypatch):
     monkeypatch.setattr(time, "sleep", lambda _: None)
-    cluster, base, other = ReliableCluster(tmp_path, 0), INITIAL, change_budget(INITIAL, 7)
-    for budget_mbit_s in (5, 6):
-        proposer = ConfigurationProposer(cluster, base, MEMBERS[1:])
-        base = proposer.decide_successor(change_budget(base, budget_mbit_s))
-        cluster.push_configuration(list(map(SITE.get_node, MEMBERS[1:])), base)
-    empty_data_directory(cluster, MEMBERS[1])
+    cluster, first = ReliableCluster(tmp_path, 0), change_budget(INITIAL, 5)
+    decide_changes(cluster, MEMBERS[1:], (first, last := change_budget(first, 6)))
+    lose_both_configurations(cluster, MEMBERS[1])
     for _ in range(2):
+        proposer = ConfigurationProposer(cluster, INITIAL, MEMBERS[:2])
         with pytest.raises(ClusterError, match=r"has lost a later revision.*nothing was changed"):
-            ConfigurationProposer(cluster, INITIAL, MEMBERS[:2]).decide_successor(other)
+            proposer.decide_successor(change_budget(INITIAL, 7))
         cluster.restart_node(MEMBERS[1])
-    # Once no node has the later revisions, they do not block the site.
-    empty_data_directory(cluster, MEMBERS[2])
-    assert ConfigurationProposer(cluster, INITIAL, MEMBERS).decide_successor(other) == other
-    last = change_budget(other, 8)
-    assert ConfigurationProposer(cluster, other, MEMBERS[:2]).decide_successor(last) == last
+    proposer = ConfigurationProposer(cluster, first, MEMBERS[:2])
+    assert proposer.decide_successor(change_budget(first, 9)) == last
 
 
 def test_newer_access_list_does_not_hide_a_lost_site_revision(tmp_path, monkeypatch):
     monkeypatch.setattr(time, "sleep", lambda _: None)
     cluster, first = ReliableCluster(tmp_path, 0), change_budget(INITIAL, 5)
     access = seal_revision(AccessList(revoked_poles=frozenset({1})), INITIAL.access)
-    for base, successor in ((INITIAL, first), (first, replace(first, access=access))):
-        assert ConfigurationProposer(cluster, base, MEMBERS[1:]).decide_successor(successor)
-        cluster.push_configuration(list(map(SITE.get_node, MEMBERS[1:])), successor)
-    empty_data_directory(cluster, MEMBERS[1])
+    decide_changes(cluster, MEMBERS[1:], (first, replace(first, access=access)))
+    lose_both_configurations(cluster, MEMBERS[1])
     base = replace(INITIAL, access=access)
     cluster.push_configuration(list(map(SITE.get_node, MEMBERS[:2])), base)
     with pytest.raises(ClusterError, match="has lost a later revision"):
         ConfigurationProposer(cluster, base, MEMBERS[:2]).decide_successor(change_budget(base, 7))
-
-
-@pytest.mark.parametrize("is_void", [False, True])
-def test_round_of_all_voters_gives_up_the_revisions_that_none_has(tmp_path, is_void):
-    cluster, base = ReliableCluster(tmp_path, 0), INITIAL
-    for pole in range(4):
-        access = seal_revision(AccessList(revoked_poles=frozenset({pole})), base.access)
-        successor = replace(base, access=access)
-        base = ConfigurationProposer(cluster, base, MEMBERS).decide_successor(successor)
-        cluster.push_configuration(list(map(SITE.get_node, MEMBERS)), base)
-    for node in MEMBERS:
-        empty_data_directory(cluster, node)
-    base = INITIAL if is_void else change_budget(INITIAL, 5)
-    assert ConfigurationProposer(cluster, INITIAL, MEMBERS).decide_successor(base) == base
-    last = change_budget(base, 8)
-    assert ConfigurationProposer(cluster, base, MEMBERS[:2]).decide_successor(last) == last

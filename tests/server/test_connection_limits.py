@@ -34,7 +34,9 @@ STREAM = "/v1/status"
 
 def build_access_list(*roles):
     tokens = [
-        SimpleNamespace(sha256=hash_token(role), name=role, role=role, intersections=())
+        SimpleNamespace(
+            expires_at=None, sha256=hash_token(role), name=role, role=role, intersections=()
+        )
         for role in roles
     ]
     return SimpleNamespace(tokens=tokens)

@@ -1,4 +1,4 @@
-"""Rounds with a voter that has lost its data directory and its cache directory."""
+"""Rounds with a voter that has lost its data directory and its host directory."""
 
 import os
 import shutil
@@ -10,7 +10,8 @@ import pytest
 from polefuse.admin.cluster_client import ClusterError, Failure
 from polefuse.admin.proposer import UnknownVotesError
 from polefuse.config.votes import Proposal
-from polefuse.server.configuration.store import ConfigurationStore, StoredConfiguration
+from polefuse.server.configuration.files import StoredConfiguration
+from polefuse.server.configuration.store import ConfigurationStore
 from tests.support.process_cluster import Cluster, wait_until
 from tests.support.server import forgotten_votes
 from tests.support.server.configuration_rounds import (
@@ -75,15 +76,15 @@ def test_copied_vote_on_a_new_machine_does_not_count(cluster):
         decide_change(cluster, MEMBERS[:2], OTHER)
 
 
-@pytest.mark.parametrize("includes_cache", [False, True])
-def test_vote_of_a_snapshot_counts_only_after_it_has_caught_up(cluster, includes_cache):
+@pytest.mark.parametrize("includes_host", [False, True])
+def test_vote_of_a_snapshot_counts_only_after_it_has_caught_up(cluster, includes_host):
     data_path, host_path = cluster.path / str(MEMBERS[1]), cluster.path / f"host-{MEMBERS[1]}"
     paths = [data_path / "configuration-vote.json", *host_path.glob("votes/*")]
     contents = {path: path.read_bytes() for path in paths}
     decide_change(cluster, MEMBERS[1:], FIRST)
     for path, content in contents.items():
         path.write_bytes(content)
-    if includes_cache:
+    if includes_host:
         (data_path / "restored").touch()
     else:
         shutil.rmtree(host_path)
@@ -118,7 +119,7 @@ def test_replaced_machine_votes_only_after_it_has_caught_up(tmp_path, monkeypatc
         shutil.rmtree(tmp_path / "n1")
         cluster.start_node("n0")
         with monkeypatch.context() as patch:
-            patch.setenv("CACHE_DIRECTORY", str(tmp_path / "new-cache"))
+            patch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "new-host"))
             cluster.start_node("n1")
         cluster.wait_until_ready("/healthz")
         refusal = cluster.run_command("keys", "add-pole", "id:1", *options, expected_status=1)

@@ -41,7 +41,9 @@ def test_unmounted_volumes_start_no_second_history(cluster):
             (cluster.path / name).rename(cluster.path / f"{name}-volume")
     refusal = cluster.run_command("site", "bootstrap", expected_status=1).stderr
     assert "mount the data volumes" in refusal
-    refusal = cluster.run_command("site", "restore", "--yes", expected_status=1).stderr
+    refusal = cluster.run_command(
+        "site", "restore", "--keep-credentials", "--yes", expected_status=1
+    ).stderr
     assert "no node has a copy" in refusal
     wait_for_problem(cluster, "the data directory is empty")
     assert reread_statuses(cluster, results) == {503}
@@ -65,7 +67,7 @@ def test_second_bootstrap_from_a_stale_site_directory_rewrites_no_result(cluster
         bootstrap_site(cluster.directory, timeout_s=3)
     assert reread_statuses(cluster, results) == {503}
     with restart_nodes(cluster):  # New machines remember nothing.
-        monkeypatch.setenv("CACHE_DIRECTORY", str(cluster.path / "new-cache"))
+        monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(cluster.path / "new-host"))
     cluster.directory.mark_new_sectors(range(2))
     cluster.run_command("site", "bootstrap")
     url, path = cluster.get_urls()[0], "/v1/intersections/0/results"
@@ -82,7 +84,7 @@ def test_site_whose_data_is_lost_starts_anew_with_lost_results(cluster):
     with restart_nodes(cluster):
         for name in NAMES:
             shutil.rmtree(cluster.path / name)
-    cluster.run_command("site", "restore", "--without-data", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--without-data", "--yes")
     wait_until(lambda: reread_statuses(cluster, results) == {410})
     assert cluster.receive_results(cluster.get_urls()[0], 0, 1)
 
@@ -120,16 +122,17 @@ def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_
             shutil.rmtree(cluster.path / name)
             shutil.copytree(cluster.path / f"{name}-backup", cluster.path / name)
     wait_for_problem(cluster, "the data directory is a copy")
-    assert "--yes" in cluster.run_command("site", "restore", expected_status=2).stderr
+    refusal = cluster.run_command("site", "restore", "--keep-credentials", expected_status=2)
+    assert "--yes" in refusal.stderr
     assert reread_statuses(cluster, late_results) == {503}
     assert fetch_with_tokens([*tokens, cluster.token]) == {503}
     url, headers = cluster.get_urls()[0], {"Authorization": f"Bearer {tokens[1]}"}
     assert cluster.fetch(url, "/v1/admin/configuration", headers)[0] == 503
-    for name in ("configuration", "proposal", "permits", "bundles"):
+    for name in ("configuration", "proposal", "permits", "restore", "bundles"):
         for proof in ({}, {KEY_PROOF_HEADER: "0" * 64}):
             assert cluster.fetch(url, f"/v1/admin/{name}", headers | proof, "PUT", b"{}")[0] == 503
 
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     assert fetch_with_tokens(tokens) == {401}
     assert reread_statuses(cluster, early_results) == {200}
     assert reread_statuses(cluster, late_results) == {410}
@@ -163,7 +166,7 @@ def test_restore_declares_frames_lost_that_all_copies_list_but_lack(cluster):
             for history_path in path.glob("history*"):
                 history_path.unlink()
             (path / "restored").touch()
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     wait_until(lambda: reread_statuses(cluster, results) == {410})
 
 
@@ -173,7 +176,7 @@ def test_originals_that_return_after_a_restore_rewrite_no_result(cluster):
         for name in NAMES:
             original_path = (cluster.path / name).rename(cluster.path / f"{name}.old")
             shutil.copytree(original_path, cluster.path / name)
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     late_results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
     with restart_nodes(cluster):
         for name in NAMES:
@@ -181,7 +184,7 @@ def test_originals_that_return_after_a_restore_rewrite_no_result(cluster):
             (cluster.path / f"{name}.old").rename(cluster.path / name)
     wait_for_problem(cluster, "polefuse site restore")
     assert reread_statuses(cluster, late_results) == {503}
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     wait_until(lambda: reread_statuses(cluster, early_results) == {200})
     wait_until(lambda: reread_statuses(cluster, late_results) == {410})
 
@@ -199,7 +202,7 @@ def test_volume_snapshots_are_recognized_without_the_marker(cluster):
         for path, content in snapshot.items():
             path.write_bytes(content)
     wait_for_problem(cluster, "the data directory is a copy")
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     wait_until(lambda: reread_statuses(cluster, early_results) == {200})
     wait_until(lambda: reread_statuses(cluster, late_results) == {410})
 

@@ -6,9 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.admin import progress
-from polefuse.admin.administrator import Administrator
 from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.connection import SiteConnection
 from polefuse.admin.histories import HistoryOperator
+from polefuse.admin.site_changes import change_site
 from polefuse.config import site_edits
 from polefuse.config.site_directory import SiteDirectory
 from tests.support.process_cluster import Cluster, find_free_port, wait_until
@@ -37,8 +38,9 @@ def test_replacement_starts_a_sector_that_another_directory_added(
         added = build_test_site(2, 2, site.nodes[:3]).sectors[1]
         with monkeypatch.context() as patch, pytest.raises(ClusterError, match="n2 is unreachable"):
             patch.setattr(HistoryOperator, "bootstrap_sectors", fail_before_bootstrap)
-            Administrator(other_directory, print).change_site(
-                replace(site, sectors=(*site.sectors, added))
+            change_site(
+                SiteConnection(other_directory, print),
+                replace(site, sectors=(*site.sectors, added)),
             )
         cluster.run_command("site", "pull")
         assert len(cluster.site.sectors) == 2
@@ -49,14 +51,16 @@ def test_replacement_starts_a_sector_that_another_directory_added(
             lambda: all(cluster.fetch_status(name).get("sectors") for name in restarted_names)
         )
         monkeypatch.setattr(progress, "_STALL_TIMEOUT_S", 15.0)
-        Administrator(cluster.directory, print).change_site(
-            site_edits.replace_node(cluster.site, "n2", "n3", destroyed=True)
+        change_site(
+            SiteConnection(cluster.directory, print),
+            site_edits.replace_node(cluster.site, "n2", "n3", destroyed=True),
         )
         assert cluster.receive_results(cluster.get_urls(1)[0], added.intersections[0].id, 5)
 
 
 @pytest.mark.processes
-def test_sector_that_a_restore_gave_up_can_be_added_again(tmp_path):
+def test_sector_that_a_restore_abandoned_can_be_added_again(tmp_path, monkeypatch):
+    monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "host"))
     cluster = Cluster(tmp_path, 1, 1)
     cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
     with cluster:
@@ -65,8 +69,11 @@ def test_sector_that_a_restore_gave_up_can_be_added_again(tmp_path):
         target = replace(cluster.site, sectors=(*cluster.site.sectors, added))
         for is_repetition in (False, True):
             if is_repetition:
+                # The hosts keep their records of the sector's history.
+                for path in (tmp_path / "host/configurations").iterdir():
+                    path.unlink()
                 install_copies(cluster, (*NAMES, "site"))
-                cluster.run_command("site", "restore", "--yes")
-            Administrator(cluster.directory, print).change_site(target)
+                cluster.run_command("site", "restore", "--keep-credentials", "--yes")
+            change_site(SiteConnection(cluster.directory, print), target)
             cluster.site = cluster.directory.load_site()
             assert cluster.receive_results(cluster.get_urls(1)[0], added.intersections[0].id, 15)

@@ -6,8 +6,9 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from polefuse.admin.administrator import Administrator
 from polefuse.admin.cluster_client import build_proof_header
+from polefuse.admin.connection import SiteConnection
+from polefuse.admin.site_changes import change_site
 from polefuse.config import site_edits
 from polefuse.config.access import create_token
 from polefuse.config.site_directory import SiteDirectory
@@ -102,10 +103,10 @@ def test_destroyed_node_gets_no_secret_while_it_is_being_replaced(cluster):
 
     cluster.wait_until_ready()
     cluster.kill_node("n2")
-    administrator = Administrator(cluster.directory, interrupt_command)
+    connection = SiteConnection(cluster.directory, interrupt_command)
     with pytest.raises(InterruptedError):
-        administrator.change_site(
-            site_edits.replace_node(administrator.site, "n2", "n3", destroyed=True)
+        change_site(
+            connection, site_edits.replace_node(connection.site, "n2", "n3", destroyed=True)
         )
     cluster.run_command("site", "pull")
     assert cluster.site.get_node("n2").id in cluster.site.destroyed_node_ids
@@ -136,7 +137,7 @@ def test_node_without_replicas_serves_no_token_before_a_restore(tmp_path):
             for name in names:
                 (tmp_path / name / "restored").touch()
         assert fetch_token_statuses(cluster, "n3", cluster.token) == {503}
-        cluster.run_command("site", "restore", "--yes")
+        cluster.run_command("site", "restore", "--keep-credentials", "--yes")
         wait_until(lambda: fetch_token_statuses(cluster, "n3", cluster.token) == {200})
 
 
@@ -151,7 +152,7 @@ def test_restore_accepts_files_of_release_0_1_0_and_keeps_their_revocations(tmp_
         # That release wrote no lineage.
         directory.save_site(replace(site, revision=2, name="Renamed"))
         directory.save_access(replace(access, revision=3))
-        cluster.run_command("site", "restore", "--yes")
+        cluster.run_command("site", "restore", "--keep-credentials", "--yes")
         for name in cluster.processes:
             assert fetch_token_statuses(cluster, name, token) == {401}
         url = cluster.site.nodes[0].get_api_url()

@@ -7,12 +7,11 @@ from msgspec.structs import replace
 
 from polefuse.admin.cluster_client import ClusterClient
 from polefuse.admin.histories import HistoryOperator
-from polefuse.admin.lost_changes import describe_missing_input
-from polefuse.config.access import compute_key_id
-from polefuse.config.configuration import Configuration
-from polefuse.config.revisions import seal_restored_revision, seal_revision
-from polefuse.config.site_directory import write_site_directory
+from polefuse.config.pole_edits import record_removals, remove_poles
+from polefuse.config.revisions import seal_revision
+from polefuse.config.site import Site
 from polefuse.config.site_edits import add_node
+from polefuse.config.site_file import parse_site
 from tests.support.process_cluster import find_free_port, wait_until
 from tests.support.server import lost_changes
 from tests.support.server.histories import NAMES
@@ -21,38 +20,48 @@ from tests.support.server.lost_changes import (
     create_copies,
     install_copies,
     replace_directory,
+    replace_machines,
+    restore_site,
     unmount_volumes,
 )
-from tests.support.sites import build_nodes, build_test_site
 
 cluster = lost_changes.cluster
 
 
+def omit_revision(document):
+    fields = {"generation": ""} if isinstance(document, Site) else {}
+    return replace(document, revision=1, lineage=(), **fields)
+
+
 @pytest.mark.processes
-@pytest.mark.parametrize(
-    ("change", "revokes_first"),
-    [
-        (("keys", "rotate-root"), False),
-        (("site", "set-bundle", "dense"), False),
-        (("keys", "rotate-root"), True),
-    ],
-)
-def test_restore_gives_up_a_lost_change_whose_files_are_lost(cluster, change, revokes_first):
+@pytest.mark.parametrize("change", [("keys", "rotate-root"), ("site", "set-bundle", "dense")])
+def test_restore_on_new_machines_abandons_a_later_change(cluster, monkeypatch, change):
     token, initial_site = add_token(cluster, "cabinet"), cluster.site
     create_copies(cluster)
     cluster.run_command(*change)
-    install_copies(cluster, (*NAMES, "site"))
+    replace_machines(cluster, monkeypatch)
     cluster.run_command("site", "pull")
-    if revokes_first:
-        assert "is given up" in cluster.run_command("keys", "revoke-token", "cabinet").stderr
-    message = cluster.run_command("site", "restore", "--yes").stderr
-    assert revokes_first or "is given up" in message
+    if revokes_first := change[0] == "keys":
+        cluster.run_command("keys", "revoke-token", "cabinet")
+    restore_site(cluster)
     assert fetch_token_statuses(cluster, "n0", token) == {401 if revokes_first else 200}
     cluster.kill_node("n2")
     cluster.run_command("keys", "add-pole", "id:0")
     cluster.run_command("site", "pull")
-    assert cluster.site == seal_restored_revision(initial_site, cluster.site.revision)
+    assert omit_revision(cluster.site) == initial_site
     assert cluster.directory.load_access().root_key_ids == ()
+
+
+@pytest.mark.processes
+def test_restore_keeps_the_later_changes_that_the_hosts_know(cluster):
+    create_copies(cluster)
+    for change in (("site", "set-bundle", "dense"), ("keys", "rotate-root")):
+        cluster.run_command(*change)
+    expected = cluster.site
+    install_copies(cluster, (*NAMES, "site"))
+    restore_site(cluster, "--new-credentials")
+    assert omit_revision(cluster.site) == omit_revision(expected)
+    assert len(cluster.receive_results(cluster.get_urls()[0], 0, 10)) == 10
 
 
 @pytest.mark.processes
@@ -62,11 +71,9 @@ def test_restore_keeps_and_saves_a_lost_revocation(cluster):
     cluster.run_command("keys", "revoke-token", "cabinet")
     expected = cluster.directory.load_access()
     install_copies(cluster, (*NAMES, "site"))
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     assert fetch_token_statuses(cluster, "n0", token) == {401}
-    assert cluster.directory.load_access() == seal_restored_revision(
-        expected, cluster.site.revision
-    )
+    assert omit_revision(cluster.directory.load_access()) == omit_revision(expected)
 
 
 @pytest.mark.processes
@@ -78,7 +85,7 @@ def test_no_revocation_is_saved_only_below_the_mount_points(cluster, change_coun
         for arguments in (("keys", "revoke-pole", "id:1"), ("site", "remove-poles", "id:1")):
             refusal = cluster.run_command(*arguments, expected_status=1).stderr
             assert "nothing was changed; mount the data volumes" in refusal
-        cluster.run_command("site", "pull", expected_status=1 if change_count else 0)
+        cluster.run_command("site", "pull")
         assert cluster.site.revision == 1 + change_count
     cluster.run_command("keys", "revoke-pole", "id:1")
 
@@ -103,44 +110,62 @@ def test_node_added_below_the_mount_points_blocks_no_other_directory(cluster):
 
 
 @pytest.mark.processes
-def test_no_command_sends_the_revisions_that_a_restore_gave_up(cluster):
+def test_no_command_sends_the_revisions_that_a_restore_abandoned(cluster, monkeypatch):
     create_copies(cluster)
-    for budget in (5, 6):
-        cluster.run_command("site", "set-budget", 0, budget)
-    shutil.copytree(cluster.directory.path, cluster.path / "site-later")
-    install_copies(cluster, (*NAMES, "site"))
-    cluster.run_command("site", "restore", "--yes")
-    expected = cluster.site
-    replace_directory(cluster, "site", "site-later")
-    cluster.run_command("keys", "list")
-    assert cluster.fetch_status("n0")["site_revision"] == expected.revision
-    refusal = cluster.run_command("site", "pull", expected_status=2).stderr
-    assert f"set revision = {expected.revision}" in refusal
-    cluster.directory.save_site(replace(cluster.site, revision=expected.revision))
-    cluster.run_command("site", "pull")
-    assert {cluster.fetch_status(name)["site_revision"] for name in NAMES} == {expected.revision}
+    for arguments in (("site", "remove-poles", "id:0"), ("keys", "rotate-root")):
+        cluster.run_command(*arguments)
+    abandoned = cluster.site
+    replace_machines(cluster, monkeypatch)
+    restore_site(cluster)
+    expected, status = cluster.site, cluster.fetch_status("n0")
+    expected_files = {path: path.read_bytes() for path in cluster.path.glob("site/poles/*")}
+    replace_directory(cluster, "site", "site-volume")
+    for arguments in (("keys", "list"), ("keys", "revoke-pole", "id:1"), ("site", "apply")):
+        refusal = cluster.run_command(*arguments, expected_status=2).stderr
+        assert "access.json has revision 2, which a restore has abandoned" in refusal
+    access_path = cluster.directory.access_path.rename(cluster.path / "access.json")
+    for arguments in (("site", "apply", "--force"), ("keys", "rotate-poles")):
+        refusal = cluster.run_command(*arguments, expected_status=2).stderr
+        assert "site.toml has revision 2, which a restore has abandoned" in refusal
+    access_path.rename(cluster.directory.access_path)
+    assert "access-abandoned-2.json" in cluster.run_command("site", "pull").stderr
+    assert parse_site((cluster.path / "site/site-abandoned-2.toml").read_text()) == abandoned
     assert cluster.site == expected
+    assert {path: path.read_bytes() for path in cluster.path.glob("site/poles/*")} == expected_files
+    checksums = {cluster.fetch_status(name)["configuration_checksum"] for name in NAMES}
+    assert checksums == {status["configuration_checksum"]}
+
+
+@pytest.mark.processes
+def test_revocation_writes_no_pole_file_from_a_later_site_file(cluster):
+    cluster.run_command("keys", "add-token", "cabinet")
+    expected = {path: path.read_bytes() for path in cluster.path.glob("site/poles/*")}
+    later = record_removals(cluster.site, remove_poles(cluster.site, {0}))
+    cluster.directory.save_site(seal_revision(later, cluster.site))
+    cluster.run_command("keys", "revoke-token", "cabinet")
+    assert {path: path.read_bytes() for path in cluster.path.glob("site/poles/*")} == expected
+    assert cluster.directory.load_access().revision == 3
 
 
 @pytest.mark.processes
 @pytest.mark.parametrize("command", [("pull",), ("set-budget", 0, 5)], ids=lambda item: item[0])
-def test_pulled_directory_restores_a_later_bundle(cluster, command):
+def test_pulled_directory_restores_a_later_bundle(cluster, monkeypatch, command):
     create_copies(cluster)
     cluster.run_command("site", "set-bundle", "dense")
     replace_directory(cluster, "site", "site-copy")
     cluster.run_command("site", *command)
-    install_copies(cluster, NAMES)
-    cluster.run_command("site", "restore", "--yes")
+    replace_machines(cluster, monkeypatch, NAMES)
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     assert len(cluster.receive_results(cluster.get_urls()[0], 0, 10)) == 10
 
 
 @pytest.mark.processes
-def test_pull_keeps_the_revisions_that_only_the_site_file_has(cluster):
+def test_pull_keeps_the_revisions_that_only_the_site_file_has(cluster, monkeypatch):
     create_copies(cluster)
     cluster.run_command("site", "remove-poles", "id:0")
     cluster.run_command("site", "set-budget", 0, 5)
     expected = cluster.site
-    install_copies(cluster, NAMES)
+    replace_machines(cluster, monkeypatch, NAMES)
     cluster.directory.save_site(edited := replace(expected, name="Edited"))
     assert "has revision 3" in cluster.run_command("site", "pull", expected_status=2).stderr
     assert cluster.site == edited
@@ -148,19 +173,22 @@ def test_pull_keeps_the_revisions_that_only_the_site_file_has(cluster):
     for arguments in (("pull",), ("set-budget", 0, 6)):
         assert "has revision 3" in cluster.run_command("site", *arguments, expected_status=2).stderr
         assert cluster.site == expected
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     revision = cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]["revision"]
-    assert cluster.site == seal_restored_revision(expected, revision)
+    assert (omit_revision(cluster.site), cluster.site.revision) == (
+        omit_revision(expected),
+        revision,
+    )
     assert not cluster.directory.get_pole_path(0).exists()
 
 
 @pytest.mark.processes
-def test_later_site_file_allows_only_revocations_before_the_restore(cluster):
+def test_later_site_file_allows_only_revocations_before_the_restore(cluster, monkeypatch):
     token = add_token(cluster, "cabinet")
     create_copies(cluster)
     cluster.run_command("site", "remove-poles", "id:0")
     cluster.run_command("keys", "add-pole", "id:1")
-    install_copies(cluster, NAMES)
+    replace_machines(cluster, monkeypatch, NAMES)
     for arguments in (
         ("site", "pull"),
         ("site", "apply", "--yes"),
@@ -176,7 +204,7 @@ def test_later_site_file_allows_only_revocations_before_the_restore(cluster):
         }
     cluster.run_command("keys", "revoke-token", "cabinet")
     cluster.run_command("keys", "revoke-pole", "id:1")
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     assert fetch_token_statuses(cluster, "n0", token) == {401}
     cluster.run_command("keys", "rotate-root")
 
@@ -218,30 +246,8 @@ def test_restore_awaits_no_history_that_was_deleted(cluster):
     assert 2 not in operator.fetch_members()[0]
 
 
-def test_each_file_that_the_site_needs_after_a_change_is_an_input_of_it(tmp_path):
-    directory = write_site_directory(tmp_path / "site", build_test_site(1, 1, build_nodes(3, 1)))
-    directory.get_bootstrap_path(0).unlink()
-    old_directory = type(directory)(shutil.copytree(directory.path, tmp_path / "copy"))
-    base = Configuration(directory.load_site(), directory.load_access())
-    site, access = base.site, base.access
-    directory.mark_new_sectors([1], "checksum")
-    sectors = (*site.sectors, replace(site.sectors[0], id=1))
-    successors = {
-        "root key": replace(access, root_key_ids=(compute_key_id(directory.add_root_key()),)),
-        "authority": replace(access, authorities=(directory.add_authority(),)),
-        "sector 1": replace(site, sectors=sectors, lineage=("checksum",)),
-        "bundle": replace(site, sectors=(replace(site.sectors[0], bundle_hashes=("a",)),)),
-    }
-    for expected, document in successors.items():
-        successor = replace(
-            base, **{"site" if type(document) is type(site) else "access": document}
-        )
-        assert describe_missing_input(directory, base, lambda _: True, successor) is None
-        assert expected in describe_missing_input(old_directory, base, lambda _: False, successor)
-
-
 @pytest.mark.processes
-def test_name_with_another_id_in_a_later_site_file_is_ambiguous(cluster):
+def test_name_with_another_id_in_a_later_site_file_is_ambiguous(cluster, monkeypatch):
     create_copies(cluster)
     names = {"P0-0": "P0-1", "Crossing 0": "Crossing 1"}
     names |= {new: old for old, new in names.items()}
@@ -249,7 +255,7 @@ def test_name_with_another_id_in_a_later_site_file_is_ambiguous(cluster):
     path.write_text('"'.join(names.get(part, part) for part in path.read_text().split('"')))
     cluster.run_command("site", "apply")
     cluster.run_command("site", "set-budget", 0, 5)
-    install_copies(cluster, NAMES)
+    replace_machines(cluster, monkeypatch, NAMES)
     for arguments in (("revoke-pole", "P0-0"), ("add-token", "a", "--intersection", "Crossing 0")):
         assert "is id:1 in" in cluster.run_command("keys", *arguments, expected_status=2).stderr
     for name in ("id:1", "P0-2"):
@@ -258,17 +264,17 @@ def test_name_with_another_id_in_a_later_site_file_is_ambiguous(cluster):
 
 
 @pytest.mark.processes
-def test_given_up_site_file_with_the_running_revision_needs_force(cluster):
-    given_up = cluster.site  # The restores of versions up to 0.2.0 skipped no revisions.
+def test_diverged_site_file_with_the_running_revision_needs_force(cluster):
+    diverged = cluster.site  # The restores of versions up to 0.2.0 skipped no revisions.
     for budget in (5, 6):
-        sectors = (replace(given_up.sectors[0], budget_mbit_s=budget),)
-        given_up = seal_revision(replace(given_up, sectors=sectors), given_up)
+        sectors = (replace(diverged.sectors[0], budget_mbit_s=budget),)
+        diverged = seal_revision(replace(diverged, sectors=sectors), diverged)
     for budget in (7, 8):
         cluster.run_command("site", "set-budget", 0, budget)
-    assert cluster.site.revision == given_up.revision
-    cluster.directory.save_site(given_up)
+    assert cluster.site.revision == diverged.revision
+    cluster.directory.save_site(diverged)
     for arguments in (("apply",), ("set-budget", 0, 9)):
-        assert "another line" in cluster.run_command("site", *arguments, expected_status=2).stderr
+        assert "another branch" in cluster.run_command("site", *arguments, expected_status=2).stderr
     cluster.run_command("site", "apply", "--force")
     assert (cluster.site.revision, cluster.site.sectors[0].budget_mbit_s) == (4, 6)
 
@@ -286,9 +292,8 @@ def test_restore_replaces_an_epoch_that_is_later_than_the_site(cluster, monkeypa
     for name, content in contents.items():
         (cluster.path / f"{name}-copy/configuration.json").write_bytes(content)
     replace_directory(cluster, "site", early_path.name)
-    monkeypatch.setenv("CACHE_DIRECTORY", str(cluster.path / "new-cache"))
-    install_copies(cluster, NAMES)
-    cluster.run_command("site", "restore", "--yes")
+    replace_machines(cluster, monkeypatch, NAMES)
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     replica = cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]
     assert replica["revision"] == cluster.site.revision
     assert len(cluster.receive_results(cluster.get_urls()[0], 1, 10)) == 10

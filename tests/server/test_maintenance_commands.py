@@ -5,7 +5,7 @@ import socket
 
 import pytest
 
-from polefuse.admin.administrator import Administrator
+from polefuse.admin.connection import SiteConnection
 from polefuse.admin.rollout import roll_out_bundle
 from polefuse.codec.bundle import load_bundle
 from polefuse.codec.bundle_archive import pack_bundle
@@ -102,8 +102,8 @@ def test_rollout_completes_although_a_node_dies_during_the_command(tmp_path):
             if message.startswith("Revision"):
                 cluster.kill_node("n2")
 
-        administrator = Administrator(cluster.directory, kill_node_after_decision)
-        roll_out_bundle(administrator, pack_bundle("dense"), cluster.site.sectors, force=False)
+        connection = SiteConnection(cluster.directory, kill_node_after_decision)
+        roll_out_bundle(connection, pack_bundle("dense"), cluster.site.sectors, force=False)
         expected_hash, url = load_bundle("dense").hash, cluster.site.get_node("n0").get_api_url()
         assert cluster.directory.load_site().sectors[0].bundle_hashes[0] == expected_hash
         [result] = cluster.receive_results(url, 0, 1).values()

@@ -1,4 +1,4 @@
-"""A configuration that a node recovers from its cache directory."""
+"""A configuration that a node recovers from its host directory."""
 
 import shutil
 

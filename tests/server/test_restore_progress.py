@@ -21,6 +21,8 @@ def restore_sector(path, monkeypatch, frames_per_s, is_reachable=True):
     def fetch_statuses():
         replica = SimpleNamespace(
             is_ready=True,
+            history_id="0",
+            disk_error=None,
             uncertain_frame_count=0,
             missing_frame_count=max(0, 6000 - int(frames_per_s * clock.now_s)),
             peers=[SimpleNamespace(node=SPARES[0], is_reachable=is_reachable)],
@@ -34,7 +36,7 @@ def restore_sector(path, monkeypatch, frames_per_s, is_reachable=True):
     sectors = [replace(SITE.sectors[0], retiring=(Replica(SPARES[0], 0),))]
     operator = histories.HistoryOperator(write_site_directory(path, SITE), SITE, sectors)
     operator._fetch_statuses = fetch_statuses
-    operator.validate_copies = operator._send_permits = lambda _: []
+    operator._send_permits = lambda _: []
     operator.restore_sectors(allows_empty=False)
     return clock.now_s
 

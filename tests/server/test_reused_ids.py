@@ -11,9 +11,9 @@ from polefuse.config.pole_edits import assign_key_salts, remove_poles, replace_p
 from polefuse.config.pole_file import load_pole_file
 from polefuse.config.site_directory import write_site_directory
 from tests.support.process_cluster import Cluster, wait_until
-from tests.support.server.given_up_epochs import write_intersection_table
 from tests.support.server.histories import NAMES
-from tests.support.server.lost_changes import create_copies, install_copies
+from tests.support.server.intersection_tables import write_intersection_table
+from tests.support.server.lost_changes import create_copies, install_copies, replace_machines
 from tests.support.sites import build_nodes, build_test_site
 
 
@@ -32,9 +32,9 @@ def test_pole_added_after_a_restore_gets_no_lost_pole_s_key(tmp_path, monkeypatc
         create_copies(cluster)
         lost_keys = add_intersection("Elm", 0.01)
         lost_replacement_key = replace_key()
-        monkeypatch.setenv("CACHE_DIRECTORY", str(tmp_path / "new-cache"))
+        monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "new-host"))
         install_copies(cluster, (*NAMES, "site"))
-        cluster.run_command("site", "restore", "--yes")
+        cluster.run_command("site", "restore", "--keep-credentials", "--yes")
         assert add_intersection("Oak", 0.02) != lost_keys
         assert replace_key() != lost_replacement_key
 
@@ -48,7 +48,9 @@ def test_token_that_loses_its_last_intersection_is_removed():
 
 @pytest.mark.processes
 @pytest.mark.parametrize("is_second_restore", [False, True])
-def test_limited_token_reads_no_intersection_that_reuses_its_id(tmp_path, is_second_restore):
+def test_limited_token_reads_no_intersection_that_reuses_its_id(
+    tmp_path, monkeypatch, is_second_restore
+):
     def add_intersection(name, offset_deg):
         table = write_intersection_table(cluster, name, offset_deg)
         message = cluster.run_command("site", "add-intersections", table).stderr
@@ -71,18 +73,24 @@ def test_limited_token_reads_no_intersection_that_reuses_its_id(tmp_path, is_sec
         reused_id, _ = add_intersection("Elm", 0.01)
         lost_token, kept_token = add_token("elm", reused_id), add_token("first", 0)
         later_access = cluster.directory.load_access()
-        install_copies(cluster, (*NAMES, "site"))
+        replace_machines(cluster, monkeypatch)
         if not is_second_restore:
             cluster.directory.save_access(later_access)
-        cluster.run_command("site", "restore", "--yes")
+        cluster.run_command("site", "restore", "--keep-credentials", "--yes")
         added_id, message = add_intersection("Oak", 0.02)
         assert added_id == reused_id
-        if is_second_restore:
+        if is_second_restore:  # It takes nothing from an access list of the abandoned branch.
+            position = ("--latitude", (oak := cluster.site.get_intersection("Oak")).latitude)
+            position += ("--longitude", oak.longitude)
+            cluster.run_command("site", "move-pole", "id:0", "--intersection", "Oak", *position)
+            cluster.run_command("site", "remove-poles", *(pole.name for pole in oak.poles))
             cluster.directory.save_access(later_access)
-            message = cluster.run_command("site", "restore", "--yes").stderr
-        wait_until(lambda: fetch_status(kept_token, 0) == 200)
+            message = cluster.run_command("site", "restore", "--keep-credentials", "--yes").stderr
+            assert "access-abandoned-3.json" in message and "token 'first'" not in message
+        else:
+            assert "Token 'elm'" in message and "Token 'first'" not in message
+        wait_until(lambda: fetch_status(kept_token, 0) == (401 if is_second_restore else 200))
         wait_until(lambda: fetch_status(lost_token, reused_id) == 401)
-        assert "Token 'elm'" in message and "Token 'first'" not in message
 
 
 def test_key_file_follows_the_added_pole_and_not_its_id_or_later_surveys(tmp_path):

@@ -17,7 +17,7 @@ def test_stalled_node_stops_serving_a_token_that_was_revoked_without_a_round(tmp
     with Cluster(tmp_path, 1, 1) as cluster:
         token, nodes = add_token(cluster, "cabinet"), cluster.site.nodes
         client = ClusterClient(cluster.directory, "admin")
-        client.revocations |= Revocations(frozenset({hash_token(token)}))
+        client.add_revocations("", Revocations(frozenset({hash_token(token)})))
         cluster.processes["n2"].send_signal(signal.SIGSTOP)
         try:
             assert not client.push_configuration(nodes[:2], client.fetch_configuration(nodes[0]))
@@ -39,7 +39,7 @@ def test_stalled_spare_stops_serving_a_token_that_was_revoked_without_a_round(tm
         cluster.start_node("n3")
         wait_until(lambda: fetch_token_statuses(cluster, "n3", token) == {200})
         client = ClusterClient(cluster.directory, "admin")
-        client.revocations |= Revocations(frozenset({hash_token(token)}))
+        client.add_revocations("", Revocations(frozenset({hash_token(token)})))
         cluster.processes["n3"].send_signal(signal.SIGSTOP)
         try:
             assert not client.push_configuration(voters, client.fetch_configuration(voters[0]))

@@ -22,15 +22,15 @@ from tests.support.process_cluster import Cluster, wait_until
 FAULTY_MAIN = """
 import errno, time
 from polefuse.cli.main import main
-from polefuse.server.configuration import store as configuration_store
-replace_file = configuration_store.replace_file
+from polefuse.server.configuration import files
+replace_file = files.replace_file
 def replace_faulty_file(path, content):
     while path.with_name("stalled").exists():
         time.sleep(0.1)
     if path.with_name("read-only").exists():
         raise OSError(errno.EROFS, "Read-only file system")
     replace_file(path, content)
-configuration_store.replace_file = replace_faulty_file
+files.replace_file = replace_faulty_file
 main()
 """
 
@@ -66,7 +66,7 @@ def test_node_without_a_home_directory_is_refused_at_its_start(tmp_path):
         text=True,
     )
     assert completed.returncode == 2
-    assert "set HOME or CACHE_DIRECTORY" in completed.stderr
+    assert "set HOME, or set POLEFUSE_HOST_DIRECTORY" in completed.stderr
 
 
 @pytest.mark.processes
@@ -109,7 +109,8 @@ def test_node_with_a_stalled_disk_serves_no_revoked_token(cluster):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         try:
             command = executor.submit(cluster.run_command, "keys", "revoke-token", "contractor")
-            wait_until(lambda: fetch_token_status(cluster, "n1", token, worker=1) == 503, 120)
+            wait_until(lambda: fetch_token_status(cluster, "n1", token, worker=1) == 401, 120)
+            assert fetch_token_status(cluster, "n1", cluster.token) == 200
             assert fetch_token_status(cluster, "n0", token) == 401
         finally:
             marker_path.unlink()
@@ -131,7 +132,7 @@ def test_node_with_a_flipped_bit_fetches_the_configuration(cluster):
 
 
 @pytest.mark.processes
-def test_edited_worker_count_has_no_effect(cluster, tmp_path):
+def test_edited_worker_count_has_no_effect(cluster, tmp_path, monkeypatch):
     cluster.run_command("site", "set-budget", 0, 13)
     edited = SiteDirectory(shutil.copytree(cluster.directory.path, tmp_path / "site"))
     nodes = tuple(replace(node, workers=3) for node in cluster.site.nodes)
@@ -140,6 +141,7 @@ def test_edited_worker_count_has_no_effect(cluster, tmp_path):
         cluster.kill_node("n2")
         if is_disk_empty:
             (cluster.path / "n2/configuration.json").unlink()
+            monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "new-host"))
             cluster.start_node("n2", edited.path)
             assert cluster.processes["n2"].wait(120) == 1
         cluster.start_node("n2", edited.path)

@@ -5,10 +5,11 @@ import shutil
 import pytest
 import typer
 
-from polefuse.admin.administrator import Administrator
 from polefuse.admin.cluster_client import ClusterClient, ClusterError
+from polefuse.admin.connection import SiteConnection
 from polefuse.admin.proposer import ConfigurationProposer
 from polefuse.admin.rollout import roll_out_bundle
+from polefuse.admin.site_changes import change_site
 from polefuse.cli import keys
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config import site_edits
@@ -62,10 +63,10 @@ def test_decided_token_is_printed_although_its_adoption_times_out(cluster, monke
 
 def test_third_bundle_is_refused_without_an_answer_of_the_primary(cluster):
     cluster.run_command("site", "set-bundle", "dense")
-    administrator = Administrator(cluster.directory, print)
-    administrator.fetch_primary_states = dict
+    connection = SiteConnection(cluster.directory, print)
+    connection.fetch_primary_states = dict
     with pytest.raises(ClusterError, match="did not answer"):
-        roll_out_bundle(administrator, pack_bundle("detections"), cluster.site.sectors, force=False)
+        roll_out_bundle(connection, pack_bundle("detections"), cluster.site.sectors, force=False)
 
 
 def test_third_bundle_is_accepted_if_no_pole_has_ever_started(cluster):
@@ -91,9 +92,9 @@ def test_running_node_that_is_retiring_cannot_be_declared_destroyed(cluster):
     cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}", "--workers", 1)
     cluster.start_node("n3")
     cluster.wait_until_ready()
-    administrator = Administrator(cluster.directory, interrupt_command)
+    connection = SiteConnection(cluster.directory, interrupt_command)
     with pytest.raises(InterruptedError):
-        administrator.change_site(site_edits.set_drained(administrator.site, "n2", True))
+        change_site(connection, site_edits.set_drained(connection.site, "n2", True))
     cluster.run_command("site", "pull")
     refusal = cluster.run_command("site", "remove-node", "n2", "--destroyed", expected_status=1)
     assert "n2 is running" in refusal.stderr

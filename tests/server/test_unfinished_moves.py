@@ -6,9 +6,10 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from polefuse.admin.administrator import Administrator
 from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.connection import SiteConnection
 from polefuse.admin.histories import HistoryOperator
+from polefuse.admin.site_changes import change_site
 from polefuse.config import site_edits
 from tests.support.process_cluster import Cluster, find_free_port, wait_until
 from tests.support.server.histories import is_listening, restart_nodes
@@ -28,17 +29,17 @@ def cluster(tmp_path):
 
 
 def test_repeated_commands_fail_while_the_node_is_still_a_member(cluster):
-    administrator = Administrator(cluster.directory, print)
-    commit_configuration = administrator._commit_configuration
+    connection = SiteConnection(cluster.directory, print)
+    commit_configuration = connection.commit_configuration
 
     def kill_node_and_commit(*arguments):
         cluster.kill_node("n1")
         commit_configuration(*arguments)
         raise InterruptedError
 
-    administrator._commit_configuration = kill_node_and_commit
+    connection.commit_configuration = kill_node_and_commit
     with pytest.raises(InterruptedError):
-        administrator.change_site(site_edits.set_drained(administrator.site, "n2", True))
+        change_site(connection, site_edits.set_drained(connection.site, "n2", True))
     for arguments in (("drain-node", "n2"), ("remove-node", "n2"), ("apply",)):
         cluster.run_command("site", "pull")
         assert "n1 is down" in cluster.run_command("site", *arguments, expected_status=1).stderr
@@ -61,8 +62,8 @@ def test_replacement_survives_a_second_administrators_command(cluster, tmp_path,
         while commands:
             cluster.run_command("site", *commands.pop(0), *options)
 
-    administrator = Administrator(cluster.directory, run_other_commands)
-    administrator.change_site(site_edits.replace_node(administrator.site, "n2", "n3"))
+    connection = SiteConnection(cluster.directory, run_other_commands)
+    change_site(connection, site_edits.replace_node(connection.site, "n2", "n3"))
     site = cluster.directory.load_site()
     assert [node.name for node in site.nodes] == ["n0", "n1", "n3"]
     assert (site.sectors[0].retiring, site.sectors[0].removed_pole_ids) == ((), (1,))
@@ -83,7 +84,7 @@ def test_restore_repeats_a_move_that_the_copies_predate(cluster, command):
             shutil.rmtree(cluster.path / name)
             if name != "n3":
                 (cluster.path / f"{name}-copy").rename(cluster.path / name)
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     cluster.run_command("site", "apply")
     assert cluster.site.sectors[0].retiring == ()
     cluster.kill_node("n0")
@@ -101,7 +102,7 @@ def test_restore_uses_the_backup_of_a_former_member(cluster, options):
         for name in ("n0", "n1", "n2", "n3"):
             shutil.rmtree(cluster.path / name)
         (cluster.path / "copy").rename(cluster.path / "n2")
-    cluster.run_command("site", "restore", "--yes", *options)
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes", *options)
     cluster.run_command("site", "apply")
     cluster.kill_node("n2")
     url, frame = cluster.site.get_node("n3").get_api_url(), min(results)
@@ -125,7 +126,7 @@ def test_restore_uses_the_newer_backup_of_a_temporary_member(cluster):
         for name in ("n0", "n1", "n2", "n3"):
             shutil.rmtree(cluster.path / name)
             (cluster.path / f"{name}-copy").rename(cluster.path / name)
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     cluster.run_command("site", "apply")
     cluster.kill_node("n3")
     for frame, expected in results.items():
@@ -139,7 +140,7 @@ def test_restore_uses_the_history_of_a_former_member_that_keeps_running(cluster)
     with restart_nodes(cluster, ("n0", "n1", "n3")):
         for name in ("n0", "n1", "n3"):
             shutil.rmtree(cluster.path / name / "sector-0")
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     cluster.run_command("site", "apply")
     url, frame = cluster.site.get_node("n3").get_api_url(), min(results)
     assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == results[frame]
@@ -152,10 +153,11 @@ def test_restore_recalls_no_node_with_another_history(cluster):
     with restart_nodes(cluster, ("n0", "n1", "n3")):
         for name in ("n0", "n1", "n3"):
             shutil.rmtree(cluster.path / name / "sector-0")
-    cluster.run_command("site", "restore", "--yes", "--without-data")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes", "--without-data")
     cluster.start_node("n2")
-    wait_until(lambda: is_listening(cluster, "n2"))
-    cluster.run_command("site", "restore", "--yes")
+    wait_until(lambda: "its data directory is of" in str(is_listening(cluster, "n2")))
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes", expected_status=1)
+    cluster.run_command("site", "pull")
     assert cluster.site.sectors[0].retiring == ()
 
 
@@ -175,21 +177,21 @@ class UninformedOperator(HistoryOperator):
 @pytest.mark.parametrize("is_destroyed", [False, True])
 def test_restore_waits_for_a_former_member_that_is_still_retiring(cluster, is_destroyed):
     results = cluster.receive_results(cluster.get_urls()[0], 0, 30)
-    administrator = Administrator(cluster.directory, print)
-    commit_configuration = administrator._commit_configuration
+    connection = SiteConnection(cluster.directory, print)
+    commit_configuration = connection.commit_configuration
 
     def commit_and_interrupt(*arguments):
         commit_configuration(*arguments)
         raise InterruptedError
 
-    administrator._commit_configuration = commit_and_interrupt
+    connection.commit_configuration = commit_and_interrupt
     with pytest.raises(InterruptedError):
-        administrator.change_site(site_edits.set_drained(administrator.site, "n2", True))
+        change_site(connection, site_edits.set_drained(connection.site, "n2", True))
     cluster.run_command("site", "pull")
 
     def fetch_replica_status(name):
         node = cluster.site.get_node(name)
-        return administrator.fetch_view().get_sector_status(node.id, 0).replication
+        return connection.fetch_view().get_sector_status(node.id, 0).replication
 
     wait_until(lambda: fetch_replica_status("n2").is_retired)
     cluster.kill_node("n2")
@@ -213,9 +215,9 @@ def test_restore_waits_for_a_former_member_that_is_still_retiring(cluster, is_de
         UninformedOperator(cluster.directory, site, site.sectors, 2).restore_sectors(False)
     if is_destroyed:
         cluster.run_command("site", "remove-node", "n2", "--destroyed")
-        cluster.run_command("site", "restore", "--yes")
+        cluster.run_command("site", "restore", "--keep-credentials", "--yes")
         assert {cluster.fetch(url, path)[0] for url in urls} == {410}
     else:
         cluster.start_node("n2")
-        cluster.run_command("site", "restore", "--yes")
+        cluster.run_command("site", "restore", "--keep-credentials", "--yes")
         assert cluster.fetch_saved(urls[0], path) == results[frame]

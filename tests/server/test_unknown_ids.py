@@ -4,15 +4,15 @@ import shutil
 
 import pytest
 
-from polefuse.admin.administrator import Administrator
 from polefuse.admin.cluster_client import ClusterClient
+from polefuse.admin.connection import SiteConnection
 from polefuse.admin.site_status import fetch_site_summary
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal
 from tests.support.process_cluster import Cluster, find_free_port, wait_until
 from tests.support.server.configuration_rounds import change_budget
-from tests.support.server.given_up_epochs import write_intersection_table
 from tests.support.server.histories import restart_nodes
+from tests.support.server.intersection_tables import write_intersection_table
 from tests.support.server.key_accidents import add_token, fetch_token_statuses
 
 
@@ -113,5 +113,5 @@ def test_old_directory_learns_the_site_from_a_new_node_at_a_known_address(tmp_pa
         cluster.wait_until_ready()
         for name in ("n0", "n1", "n2"):
             cluster.kill_node(name)
-        assert Administrator(old_directory, print).site == cluster.directory.load_site()
+        assert SiteConnection(old_directory, print).site == cluster.directory.load_site()
         assert fetch_site_summary(old_directory).nodes[-1].state != "unreachable"

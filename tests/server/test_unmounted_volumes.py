@@ -8,7 +8,12 @@ import pytest
 from polefuse.admin.cluster_client import ClusterClient
 from tests.support.process_cluster import Cluster, find_free_port
 from tests.support.server.key_accidents import add_token, fetch_token_statuses
-from tests.support.server.lost_changes import create_copies, install_copies, unmount_volumes
+from tests.support.server.lost_changes import (
+    create_copies,
+    install_copies,
+    restore_site,
+    unmount_volumes,
+)
 
 
 @pytest.mark.processes
@@ -52,6 +57,30 @@ def test_revocation_on_a_hidden_history_survives_a_mount(tmp_path):
             cluster.run_command("keys", "revoke-pole", "id:1")
         client = ClusterClient(cluster.directory, "admin")
         assert client.fetch_configuration(cluster.site.nodes[0]).access.revoked_poles == {1}
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("keeps_hosts", [False, True])
+def test_token_revoked_from_an_old_directory_stays_revoked_after_a_mount(
+    tmp_path, monkeypatch, keeps_hosts
+):
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        revoked_token = add_token(cluster, "cabinet")
+        create_copies(cluster)
+        valid_tokens = [add_token(cluster, name) for name in ("first", "second")]
+        if not keeps_hosts:
+            monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "new-host"))
+        with unmount_volumes(cluster, resumes_service=keeps_hosts):
+            install_copies(cluster, ("n0", "site"))
+            cluster.run_command("keys", "revoke-token", "cabinet")
+        if not keeps_hosts:  # The volumes count as copies there, and have another branch.
+            cluster.directory.access_path.unlink()
+            restore_site(cluster)
+        for name in cluster.processes:
+            assert fetch_token_statuses(cluster, name, revoked_token) == {401}
+            assert fetch_token_statuses(cluster, name, valid_tokens[1]) == {200}
 
 
 @pytest.mark.processes

@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from polefuse.admin.administrator import Administrator
 from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.connection import SiteConnection
 from polefuse.admin.histories import HistoryOperator
+from polefuse.admin.site_changes import change_site
 from tests.support.process_cluster import Cluster, find_free_port
 from tests.support.sites import build_test_site
 
@@ -26,8 +27,9 @@ def test_replacement_of_a_destroyed_member_starts_a_new_sector(tmp_path, monkeyp
         added = build_test_site(2, 2, site.nodes[:3]).sectors[1]
         monkeypatch.setattr(HistoryOperator, "bootstrap_sectors", fail_before_bootstrap)
         with pytest.raises(ClusterError, match="n2 is unreachable"):
-            Administrator(cluster.directory, print).change_site(
-                replace(site, sectors=(*site.sectors, added))
+            change_site(
+                SiteConnection(cluster.directory, print),
+                replace(site, sectors=(*site.sectors, added)),
             )
         cluster.run_command("site", "replace-node", "n2", "n3", "--destroyed")
         assert cluster.receive_results(cluster.get_urls(1)[0], added.intersections[0].id, 5)

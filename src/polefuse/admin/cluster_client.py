@@ -6,7 +6,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable, Collection, Container, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence
 from http import HTTPStatus
 from http.client import HTTPException
 from typing import Final, NamedTuple, TypeVar, cast
@@ -19,6 +19,7 @@ from polefuse.config.access import Role
 from polefuse.config.configuration import (
     KEY_PROOF_HEADER,
     Configuration,
+    RestoreRequest,
     SectorEpoch,
     SharedConfiguration,
     derive_key_proof,
@@ -119,19 +120,39 @@ class ClusterClient:
 
     A node that waits for a bootstrap or a restore answers only if directory also has the root key.
     No request goes to the nodes in destroyed_ids, because a stolen server would learn the token.
-    revocations has those of directory and of each fetched configuration, and goes with each push.
+    It collects the revocations of directory and of each fetched configuration, and pushes them.
+    other_tokens and other_authorities_pem reach the nodes that a restore has given new credentials.
     """
 
-    def __init__(self, directory: SiteDirectory, role: Role) -> None:
-        self.destroyed_ids: Container[int] = directory.load_header().destroyed_node_ids
-        self.revocations = directory.load_revocations() if role == "admin" else Revocations()
-        self._directory, self._role, self._token = directory, role, directory.load_token(role)
+    def __init__(
+        self,
+        directory: SiteDirectory,
+        role: Role,
+        other_tokens: Sequence[str] = (),
+        other_authorities_pem: str = "",
+    ) -> None:
+        header = directory.load_header()
+        self.destroyed_ids: Container[int] = header.destroyed_node_ids
+        self._revocations: dict[str, Revocations] = {}  # by generation
+        if role == "admin":
+            self.add_revocations(header.generation, directory.load_revocations())
+        self._tokens = directory.load_token(role), *other_tokens
         self._headers = {"Content-Type": "application/json", **build_proof_header(directory)}
         tls = load_client_tls(directory.ca_path)
+        if other_authorities_pem:
+            tls.load_verify_locations(cadata=other_authorities_pem)
         # Nodes are addressed directly, so that the token never passes through a proxy.
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
         )
+
+    def get_revocations(self, generation: str) -> Revocations:
+        """Return the known revocations of generation."""
+        return self._revocations.get(generation, Revocations())
+
+    def add_revocations(self, generation: str, revocations: Revocations | None) -> None:
+        """Send revocations with each later push of a configuration of generation."""
+        self._revocations[generation] = self.get_revocations(generation) | revocations
 
     def fetch_statuses(
         self, nodes: Sequence[Node], site_revision: int | None = None
@@ -163,7 +184,7 @@ class ClusterClient:
         )
         if isinstance(body, Failure):
             raise ClusterError(f"node {node.name}: {body.message}")
-        self.revocations |= body.revocations
+        self.add_revocations(body.site.generation, body.revocations)
         return body.configuration
 
     def fetch_epoch(self, node: Node, worker: int, sector: int) -> SectorEpoch | Failure | None:
@@ -183,7 +204,8 @@ class ClusterClient:
         Once the nodes that have saved it satisfy is_sufficient, the others have a grace period.
         """
         site, access = configuration.site, configuration.access
-        content = msgspec.json.encode(SharedConfiguration(site, access, self.revocations or None))
+        revocations = self.get_revocations(site.generation) or None
+        content = msgspec.json.encode(SharedConfiguration(site, access, revocations))
         bodies = self._request_all(
             nodes, _CONFIGURATION_PATH, dict, _DOCUMENT_TIMEOUT_S, content, is_sufficient
         )
@@ -197,6 +219,13 @@ class ClusterClient:
         if isinstance(body, Failure):
             raise ClusterError(f"node {node.name}: {body.message}")
         return body
+
+    def find_bundle(self, nodes: Iterable[Node], bundle_hash: str) -> bytes | None:
+        """Return the archive of a bundle if one of nodes holds it."""
+        for node in nodes:
+            with contextlib.suppress(ClusterError):
+                return self.fetch_bundle(node, bundle_hash)
+        return None
 
     def push_bundle(self, nodes: Sequence[Node], archive: bytes) -> str:
         """Send archive to nodes, and return its hash. One suffices, since others fetch from it."""
@@ -240,6 +269,12 @@ class ClusterClient:
         content = msgspec.json.encode(permits)
         self._send_request(node, "/v1/admin/permits", dict, _STATUS_TIMEOUT_S, content, worker)
 
+    def send_restore(self, node: Node, request: RestoreRequest) -> Failure | None:
+        """Send request to node. One that accepts it ends the connection, so ask for its status."""
+        content = msgspec.json.encode(request)
+        answer = self._send_request(node, "/v1/admin/restore", bytes, _DOCUMENT_TIMEOUT_S, content)
+        return answer if isinstance(answer, Failure) else None
+
     def _request_all(
         self,
         nodes: Sequence[Node],
@@ -267,21 +302,11 @@ class ClusterClient:
         if node.id in self.destroyed_ids:
             return Failure("it was declared destroyed")
         url = node.get_api_url(worker)
-        answer = self._send_with_token(self._token, url, path, body_type, timeout_s, content)
-        # A node that adopts the replacement also aborts the request that delivers it.
-        if isinstance(answer, Failure) and (token := self._load_replacement_token()):
-            retried = self._send_with_token(token, url, path, body_type, timeout_s, content)
-            if not (isinstance(retried, Failure) and retried.status == HTTPStatus.UNAUTHORIZED):
-                return retried
+        for token in self._tokens:
+            answer = self._send_with_token(token, url, path, body_type, timeout_s, content)
+            if not (isinstance(answer, Failure) and answer.status == HTTPStatus.UNAUTHORIZED):
+                break
         return answer
-
-    def _load_replacement_token(self) -> str | None:
-        """Return the admin token that replaces the one that this client started with, if any."""
-        if self._role == "admin":
-            with contextlib.suppress(InputError):
-                token = self._directory.load_pending_token() or self._directory.load_token("admin")
-                return token if token != self._token else None
-        return None
 
     def _send_with_token(
         self,

@@ -28,6 +28,9 @@ class ClusterView:
         self.statuses = {n: item for n, item in answers.items() if isinstance(item, NodeStatus)}
         self.failures = {n: item for n, item in answers.items() if isinstance(item, Failure)}
         self.reachable_ids = {node.id for node in self.statuses}
+        self.refused_ids = {
+            node.id for node, item in self.statuses.items() if item.configuration.is_volume_refused
+        }
         self._sectors = {
             (node.id, sector.id): sector
             for node, status in self.statuses.items()
@@ -37,6 +40,18 @@ class ClusterView:
     @property
     def has_confirmed_replica(self) -> bool:
         return any(item.replication.is_confirmed for item in self._sectors.values())
+
+    @property
+    def has_history(self) -> bool:
+        """Whether the data directory of any node holds a sector's history."""
+        return any(status.stored_histories for status in self.statuses.values()) or any(
+            item.replication.history_id for item in self._sectors.values()
+        )
+
+    @property
+    def awaits_restore(self) -> bool:
+        """Whether a node runs on a copy, and none on its original data directory."""
+        return self.has_history and not self.has_confirmed_replica
 
     def get_sector_status(self, node: int, sector: int) -> HostedSectorStatus | None:
         return self._sectors.get((node, sector))
@@ -119,7 +134,7 @@ def check_move(site: Site, previous: Sector | None, sector: Sector, view: Cluste
         # The joining replica of a stalled move has no vote, and is therefore not ready.
         is_joining = bool(members) and replica.node not in members
         is_ready = status is not None and (status.replication.is_ready or is_joining)
-        if replica.node not in view.reachable_ids or (
+        if replica.node not in view.reachable_ids - view.refused_ids or (
             replica in previous_replicas and not is_ready
         ):
             raise ClusterError(
@@ -143,6 +158,11 @@ def describe_obstacle(site: Site, sector: Sector, view: ClusterView) -> str | No
     remedy = "and repeat the command, or pass --destroyed to remove-node or replace-node"
     if down_ids := view.list_down_members(site, sector):
         return f"node {site.get_node(down_ids[0]).name} is down; start it {remedy}"
+    if refused_ids := view.refused_ids.intersection(
+        i.node for i in sector.replicas + sector.retiring
+    ):
+        name = site.get_node(min(refused_ids)).name
+        return f"the data directory of node {name} is of another generation; see `polefuse status`"
     statuses = (view.get_sector_status(node, sector.id) for node in sector.node_ids)
     replicas = [status.replication for status in statuses if status]
     # A replica that has started before its peers is not cut off from them.

@@ -15,10 +15,10 @@ from polefuse.admin.cluster_view import PendingWork
 from polefuse.admin.progress import ProgressMeter
 from polefuse.admin.proposer import initialize_votes
 from polefuse.admin.survival import find_members
-from polefuse.bundles.store import read_bundle_archive
+from polefuse.bundles.archives import read_bundle_archive
 from polefuse.config.configuration import SectorEpoch
 from polefuse.config.files import SECRET_MODE, read_file, replace_file
-from polefuse.config.site import Replica, Sector, Site
+from polefuse.config.site import Node, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import list_voters
 from polefuse.constants import FRAME_PERIOD_NS
@@ -39,7 +39,8 @@ class HistoryOperator:
     """Acts on sectors of the running site.
 
     Each wait fails with ClusterError after timeout_s in which no history copy has progressed.
-    new_ids are the sectors that this command has added to a serving site.
+    new_ids are the sectors that this command has added to a serving site. absent_ids are the
+    nodes that a restore leaves behind.
     """
 
     def __init__(
@@ -49,8 +50,9 @@ class HistoryOperator:
         sectors: Sequence[Sector],
         timeout_s: float = DEFAULT_TIMEOUT_S,
         new_ids: Collection[int] = (),
+        absent_ids: Collection[int] = (),
     ) -> None:
-        self._new_ids = new_ids
+        self._new_ids, self._absent_ids = new_ids, absent_ids
         self._directory = directory
         self._client = ClusterClient(directory, "admin")
         self._site = site
@@ -87,7 +89,7 @@ class HistoryOperator:
                 if any(item.newest_decided_frame is not None for item in replicas.values()):
                     permits.pop(sector, None)
             if time.monotonic() > deadline_s:
-                # Their host records name the history of a given-up sector with the same ID.
+                # Their host records name the history of an abandoned sector with the same ID.
                 for sector in permits.keys() & self._new_ids & {*_list_empty_sectors(statuses)}:
                     permits[sector] = replace(permits[sector], accepts_loss=True)
             self._send_permits(permits)
@@ -140,7 +142,8 @@ class HistoryOperator:
         for sector in self._sectors:
             for replica in sector.replicas + sector.retiring:
                 node = self._site.get_node(replica.node)
-                if replica in sector.retiring and isinstance(statuses[node], Failure):
+                is_optional = replica in sector.retiring or node.id in self._absent_ids
+                if is_optional and isinstance(statuses[node], Failure):
                     continue
                 epoch = self._client.fetch_epoch(node, replica.worker, sector.id)
                 if isinstance(epoch, SectorEpoch):
@@ -154,6 +157,8 @@ class HistoryOperator:
         answers = self._client.fetch_statuses(self._site.trusted_nodes).values()
         holder_ids: dict[int, set[int]] = {sector: set() for sector in statuses}
         for answer in (item for item in answers if not isinstance(item, Failure)):
+            if answer.configuration.is_volume_refused:
+                continue
             for sector, history_id in answer.stored_histories.items():
                 replicas = statuses.get(sector, {}).values()
                 if replicas and all(item.history_id in (history_id, None) for item in replicas):
@@ -168,26 +173,14 @@ class HistoryOperator:
                 for sector in holder_ids.keys() - answer.stored_histories.keys():
                     holder_ids[sector].discard(node.id)
 
-    def validate_copies(self, allows_empty: bool) -> list[int]:
-        """Return the IDs of the empty sectors. Raise ClusterError if a restore must be refused."""
-        self._upload_bundles()
-        statuses = self._wait_for_replicas(_list_disk_errors)
-        for sector, replicas in statuses.items():
-            histories = {
-                name: item.history_id for name, item in replicas.items() if item.history_id
-            }
-            if len(set(histories.values())) > 1:
-                raise ClusterError(f"the copies of sector {sector} differ in history: {histories}")
-        if (empty_ids := _list_empty_sectors(statuses)) and not allows_empty:
-            raise ClusterError(
-                f"no node has a copy of sectors {empty_ids}; install one, or pass --without-data "
-                "to declare all their results lost"
-            )
-        return empty_ids
-
     def restore_sectors(self, allows_empty: bool) -> None:
         """Resume service from copies. With allows_empty, a sector without one starts anew."""
-        empty_ids = self.validate_copies(allows_empty)
+        statuses = self._wait_for_replicas(_list_disk_errors)
+        histories = {
+            sector: {name: item.history_id for name, item in replicas.items() if item.history_id}
+            for sector, replicas in statuses.items()
+        }
+        empty_ids = _require_one_history(histories, allows_empty)
         self._mark_as_started()
         history_ids = {sector: secrets.randbits(63) for sector in empty_ids}
 
@@ -216,8 +209,8 @@ class HistoryOperator:
         self._wait_for_replicas(send_permits)
 
     def _list_retiring_nodes(self, sector: Sector) -> tuple[int, ...]:
-        destroyed_ids = self._site.destroyed_node_ids
-        return tuple(item.node for item in sector.retiring if item.node not in destroyed_ids)
+        excluded_ids = {*self._site.destroyed_node_ids, *self._absent_ids}
+        return tuple(item.node for item in sector.retiring if item.node not in excluded_ids)
 
     def _describe_retiring_nodes(self, sector: Sector, replicas: Iterable[ReplicaStatus]) -> str:
         reachable_ids = {peer.node for item in replicas for peer in item.peers if peer.is_reachable}
@@ -249,7 +242,9 @@ class HistoryOperator:
         sectors = [sector for sector in self._sectors if sector.id in permits]
         # Only the former members can decide the frames of their epochs.
         for replica in {replica for item in sectors for replica in item.replicas + item.retiring}:
-            self._client.send_permits(self._site.get_node(replica.node), replica.worker, permits)
+            if replica.node not in self._absent_ids:
+                node = self._site.get_node(replica.node)
+                self._client.send_permits(node, replica.worker, permits)
 
     def _wait_for_replicas(self, list_pending: Callable[[_Statuses], Iterator[str]]) -> _Statuses:
         """Return the statuses once all replicas run and list_pending yields nothing for them."""
@@ -270,6 +265,7 @@ class HistoryOperator:
 
     def _fetch_statuses(self) -> _Statuses | Failure:
         node_ids = {node for sector in self._sectors for node in sector.node_ids}
+        node_ids.difference_update(self._absent_ids)
         nodes = [node for node in self._site.nodes if node.id in node_ids]
         statuses: _Statuses = {sector.id: {} for sector in self._sectors}
         checksums = set()
@@ -345,19 +341,44 @@ def _report_file_errors() -> Iterator[None]:
         raise ClusterError(f"cannot change {error.filename}: {error.strerror}") from None
 
 
-def recall_former_members(site: Site, members: Mapping[int, tuple[int, ...]]) -> Site:
-    """Return site with the moves undone by a restore in progress again. members is by sector ID.
+def validate_histories(
+    sectors: Sequence[Sector], statuses: Mapping[Node, NodeStatus], allows_empty: bool
+) -> None:
+    """Raise ClusterError if statuses show that restore_sectors would be refused."""
+    histories: dict[int, dict[str, str]] = {}
+    for node, status in statuses.items():
+        for item in status.sectors:
+            for error in _list_disk_errors({item.id: {node.name: item.replication}}):
+                raise ClusterError(f"{error}; nothing was changed")
+    for sector in sectors:
+        held = {node: _find_history(status, sector.id) for node, status in statuses.items()}
+        # A former member's directory counts only if no member has one.
+        is_held_by_member = any(held[node] for node in held if node.id in sector.node_ids)
+        histories[sector.id] = {
+            node.name: history_id
+            for node, history_id in held.items()
+            if history_id and (node.id in sector.node_ids or not is_held_by_member)
+        }
+    _require_one_history(histories, allows_empty)
 
-    An epoch can change only with the votes of its members, unless they are declared destroyed.
-    """
-    sectors, destroyed_ids = [], dict.fromkeys(site.destroyed_node_ids)
-    for sector in site.sectors:
-        hosts = {replica.node for replica in sector.replicas + sector.retiring}
-        absent_ids = [node for node in members[sector.id] if node not in {*hosts, *destroyed_ids}]
-        destroyed_ids |= dict.fromkeys(node for node in absent_ids if node in site.removed_node_ids)
-        recalled = (Replica(node, 0) for node in absent_ids if node not in destroyed_ids)
-        sectors.append(replace(sector, retiring=(*sector.retiring, *recalled)))
-    return replace(site, sectors=tuple(sectors), destroyed_node_ids=tuple(destroyed_ids))
+
+def _find_history(status: NodeStatus, sector: int) -> str | None:
+    running = (item.replication.history_id for item in status.sectors if item.id == sector)
+    return next(running, None) or status.stored_histories.get(sector)
+
+
+def _require_one_history(histories: Mapping[int, dict[str, str]], allows_empty: bool) -> list[int]:
+    """Return the IDs of the empty sectors. histories is by sector ID and node name."""
+    for sector, history_ids in histories.items():
+        if len(set(history_ids.values())) > 1:
+            raise ClusterError(f"the copies of sector {sector} differ in history: {history_ids}")
+    empty_ids = [sector for sector, history_ids in histories.items() if not history_ids]
+    if empty_ids and not allows_empty:
+        raise ClusterError(
+            f"no node has a copy of sectors {empty_ids}; install one, or pass --without-data to "
+            "declare all their results lost"
+        )
+    return empty_ids
 
 
 def _list_empty_sectors(statuses: _Statuses) -> list[int]:

@@ -4,17 +4,17 @@ import statistics
 import time
 from typing import Final
 
-from polefuse.admin.administrator import Administrator
 from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.connection import SiteConnection
 
 _MIN_MEASUREMENT_S: Final = 2.0
 
 
-def measure_load_factors(administrator: Administrator, duration_s: float) -> dict[int, float]:
+def measure_load_factors(connection: SiteConnection, duration_s: float) -> dict[int, float]:
     """Return by sector ID the CPU time per pole over duration_s, relative to the mean."""
-    site, start = administrator.site, administrator.fetch_view()
+    site, start = connection.site, connection.fetch_view()
     time.sleep(max(duration_s, _MIN_MEASUREMENT_S))
-    end = administrator.fetch_view()
+    end = connection.fetch_view()
     sectors = [sector for sector in site.sectors if sector.intersections]
     loads = dict.fromkeys((sector.id for sector in sectors), 0.0)
     for sector in sectors:

@@ -4,7 +4,7 @@ import contextlib
 import random
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Final
 
 from polefuse.admin.cluster_client import ClusterClient, ClusterError, Failure
@@ -28,7 +28,7 @@ _MAX_BACKOFF_S: Final = 8.0
 # Covers three polls of a node that the command's requests do not reach.
 _ADOPTION_TIMEOUT_S: Final = 10.0
 _ADOPTION_RETRY_INTERVAL_S: Final = 0.5
-_LOSS_REMEDY: Final = "needs its data volume, the current site files, or `polefuse site restore`"
+_LOSS_REMEDY: Final = "needs its peers, the current site files, or `polefuse site restore`"
 # Lower than the ballot of any change.
 _BOOTSTRAP_BALLOT: Final = (0, 1)
 
@@ -54,13 +54,6 @@ def initialize_votes(client: ClusterClient, node: Node) -> None:
 class ConfigurationProposer:
     """Proposes one successor of base to those of its voters that are in reachable_ids.
 
-    The voters may have lost changes with their data directories, which may only be unmounted. The
-    round gives up those changes only if all voters answer, and one that has lost them is in
-    restored_ids. The default of None stands for all voters.
-
-    describe_missing_input returns which secret or bundle of a lost change no longer exists, if any.
-    Such a change is never decided again.
-
     With awaits_restore, all nodes that answer have lost their disks. Those that lack their earlier
     votes then count for a change of the node list, without which a restore needs every old address.
     """
@@ -70,15 +63,10 @@ class ConfigurationProposer:
         client: ClusterClient,
         base: Configuration,
         reachable_ids: Collection[int],
-        restored_ids: Collection[int] | None = None,
-        describe_missing_input: Callable[[Configuration], str | None] = lambda _: None,
         awaits_restore: bool = False,
     ) -> None:
         self._awaits_restore = awaits_restore
         self._client = client
-        self._restored_ids = reachable_ids if restored_ids is None else restored_ids
-        self._describe_missing_input = describe_missing_input
-        self.discard_reason: str | None = None  # set if a lost change cannot be decided again
         self._base = self._newest = base
         self._base_checksum = base.compute_checksum()
         self._weights = voters = compute_vote_weights(base.site)
@@ -134,8 +122,7 @@ class ConfigurationProposer:
 
     def can_skip_slow_nodes(self, responders: Iterable[Node]) -> bool:
         """Return whether responders are a quorum. Before a restore, every node's answer matters."""
-        has_restored_voter = any(node.id in self._restored_ids for node in self._weights)
-        return self._is_quorum(responders) and not (self._awaits_restore or has_restored_voter)
+        return self._is_quorum(responders) and not self._awaits_restore
 
     def wait_for_adoption(self, decided: Configuration, holders: Collection[Node]) -> set[Node]:
         """Return the nodes that use decided, once they are a quorum. holders have saved it.
@@ -173,21 +160,12 @@ class ConfigurationProposer:
         return self.can_skip_slow_nodes(
             node
             for node, vote in votes.items()
-            if not (vote.is_incomplete or vote.is_recovered or vote.lacks_earlier_votes)
+            if not (vote.is_incomplete or vote.lacks_earlier_votes)
         )
 
     def _run_ballot(self, proposed: Configuration) -> None:
         ballot = (self._highest_number + 1, secrets.randbits(52))
         promises = self._collect_votes(Proposal(self._base_checksum, ballot))
-        # A voter that has not answered, or an unmounted volume, may hold the lost changes.
-        accepts_loss = len(promises) == len(self._weights) and any(
-            (vote.is_incomplete or vote.is_recovered) and node.id in self._restored_ids
-            for node, vote in promises.items()
-        )
-        if not accepts_loss:
-            for node in [node for node, vote in promises.items() if vote.is_incomplete]:
-                del promises[node]
-                self._refusals[node] = f"has lost a later revision and {_LOSS_REMEDY}"
         changes_nodes = proposed.site.trusted_nodes != self._base.site.trusted_nodes
         prepares_restore = self._awaits_restore and changes_nodes
         # A destroyed voter's record is gone for good, as if it had answered from an empty disk.
@@ -206,31 +184,16 @@ class ConfigurationProposer:
                 )
         if not self._is_quorum(promises) or self._newest != self._base:
             return
-        successor = self._select_accepted_change(promises.values(), accepts_loss) or proposed
+        # An earlier ballot may have decided the change that it has had accepted.
+        accepted = {
+            item.accepted.ballot: item.accepted for item in promises.values() if item.accepted
+        }
+        successor = (accepted[max(accepted)].successor if accepted else None) or proposed
         self._was_offered |= successor == proposed
         votes = self._collect_votes(Proposal(self._base_checksum, ballot, successor))
         if self._is_quorum(votes):
             self._is_void = successor == self._base
             self._newest = merge_configurations(self._newest, successor)
-
-    def _select_accepted_change(
-        self, promises: Collection[Vote], accepts_loss: bool
-    ) -> Configuration | None:
-        """Return the change that an earlier ballot may have decided, unless it is given up."""
-        accepted = {vote.accepted.ballot: vote.accepted for vote in promises if vote.accepted}
-        change = accepted[max(accepted)].successor if accepted else None
-        votes = (vote for vote in promises if vote.accepted and vote.accepted.successor == change)
-        if change is None or not all(vote.is_recovered for vote in votes):
-            return change
-        if (reason := self._describe_missing_input(change)) is None:
-            return change
-        if not accepts_loss:
-            raise ClusterError(
-                f"the nodes that answered have lost a change whose {reason} is missing; the site "
-                f"{_LOSS_REMEDY}; {self._describe_consequence()}"
-            )
-        self.discard_reason = reason
-        return None
 
     def _describe_consequence(self) -> str:
         if self._was_offered:
@@ -246,6 +209,8 @@ class ConfigurationProposer:
                 self._exclude_voter(node, answer.message)
             elif answer.base_checksum != self._base_checksum:
                 self._reconcile_voter(node)
+            elif answer.is_incomplete:
+                self._refusals[node] = f"has lost a later revision and {_LOSS_REMEDY}"
             else:
                 self._highest_number = max(self._highest_number, answer.promised[0])
                 if answer.promised == proposal.ballot:

@@ -4,10 +4,11 @@ from collections import Counter
 from collections.abc import Container, Sequence
 from pathlib import Path
 
-from polefuse.admin.administrator import Administrator
 from polefuse.admin.cluster_client import ClusterClient, ClusterError
+from polefuse.admin.connection import SiteConnection
 from polefuse.admin.directory_updates import save_bundle_archive
 from polefuse.admin.disk_forecast import count_retained_frames
+from polefuse.admin.site_changes import change_site
 from polefuse.config.site import Sector
 from polefuse.config.site_directory import get_bundle_path
 from polefuse.config.site_edits import set_bundle
@@ -15,24 +16,24 @@ from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.sector.status import SectorStatus
 
 
-def upload_bundle(administrator: Administrator, archive: bytes) -> str:
+def upload_bundle(connection: SiteConnection, archive: bytes) -> str:
     """Save archive on the running nodes and in the site directory, and return its hash."""
-    client = ClusterClient(administrator.directory, "admin")
-    bundle_hash = client.push_bundle(list(administrator.fetch_statuses()), archive)
-    save_bundle_archive(administrator.directory, bundle_hash, archive)
+    client = ClusterClient(connection.directory, "admin")
+    bundle_hash = client.push_bundle(list(connection.fetch_statuses()), archive)
+    save_bundle_archive(connection.directory, bundle_hash, archive)
     return bundle_hash
 
 
 def roll_out_bundle(
-    administrator: Administrator, archive: bytes, sectors: Sequence[Sector], force: bool
+    connection: SiteConnection, archive: bytes, sectors: Sequence[Sector], force: bool
 ) -> Path:
     """Make archive the model of sectors, and return the file that their poles need.
 
     A sector also accepts the model that it used before. Without force, the command fails if a pole
     may still use the one before that.
     """
-    bundle_hash = upload_bundle(administrator, archive)
-    states = administrator.fetch_primary_states()
+    bundle_hash = upload_bundle(connection, archive)
+    states = connection.fetch_primary_states()
     for sector in sectors:
         if force or len(sector.bundle_hashes) < 2 or bundle_hash in sector.bundle_hashes:
             continue
@@ -41,16 +42,16 @@ def roll_out_bundle(
                 f"the primary of sector {sector.name} did not answer, so its poles may still lack "
                 f"bundle {sector.bundle_hashes[0]}; repeat the command, or pass --force"
             )
-        if poles := _list_lagging_poles(state, administrator.access.key_generations):
+        if poles := _list_lagging_poles(state, connection.access.key_generations):
             raise ClusterError(
                 f"poles {poles[:10]} of sector {sector.name} are silent or still lack bundle "
                 f"{sector.bundle_hashes[0]}; install it, or pass --force to lock them out"
             )
     site_hash = (
-        "" if all(item.bundle_hashes for item in sectors) else _preserve_site_bundle(administrator)
+        "" if all(item.bundle_hashes for item in sectors) else _preserve_site_bundle(connection)
     )
-    administrator.change_site(set_bundle(administrator.site, sectors, bundle_hash, site_hash))
-    return get_bundle_path(administrator.directory.path, bundle_hash)
+    change_site(connection, set_bundle(connection.site, sectors, bundle_hash, site_hash))
+    return get_bundle_path(connection.directory.path, bundle_hash)
 
 
 def _list_lagging_poles(state: SectorStatus, rekeyed_ids: Container[int] = ()) -> list[int]:
@@ -69,10 +70,10 @@ def _list_lagging_poles(state: SectorStatus, rekeyed_ids: Container[int] = ()) -
     return sorted({*state.lagging_bundle_poles, *unheard_poles})
 
 
-def _preserve_site_bundle(administrator: Administrator) -> str:
+def _preserve_site_bundle(connection: SiteConnection) -> str:
     """Save the bundle that the site file names, which an upgrade may replace. Return its hash."""
-    hashes = {node: status.model_hash for node, status in administrator.fetch_statuses().items()}
+    hashes = {node: status.model_hash for node, status in connection.fetch_statuses().items()}
     counts = Counter(hashes.values())
     node = max(hashes, key=lambda node: counts[hashes[node]])
-    client = ClusterClient(administrator.directory, "admin")
-    return upload_bundle(administrator, client.fetch_bundle(node, hashes[node]))
+    client = ClusterClient(connection.directory, "admin")
+    return upload_bundle(connection, client.fetch_bundle(node, hashes[node]))

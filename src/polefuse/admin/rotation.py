@@ -9,28 +9,30 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from polefuse.admin.administrator import Administrator
+from polefuse.admin.access_changes import change_access
 from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.connection import SiteConnection
 from polefuse.config.access import AccessList, compute_key_id, select_root_keys
 from polefuse.config.certificates import create_node_certificate
 from polefuse.config.node_secrets import NodeSecrets, encrypt_secrets
-from polefuse.config.site import Node
+from polefuse.config.site import Node, Site
+from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.node_api.status import NodeStatus
 
 
-def rotate_pole_keys(administrator: Administrator, poles: Collection[int]) -> None:
+def rotate_pole_keys(connection: SiteConnection, poles: Collection[int]) -> None:
     """Issue a second key for each of poles. One that has two must be using the newer one."""
-    access = administrator.access
-    select_root_keys(administrator.directory.load_root_keys(), access)
-    if revoked := sorted(administrator.enforced_access.revoked_poles.intersection(poles)):
+    access = connection.access
+    select_root_keys(connection.directory.load_root_keys(), access)
+    if revoked := sorted(connection.enforced_access.revoked_poles.intersection(poles)):
         raise InputError(
             f"poles {revoked[:10]} are revoked; `polefuse keys add-pole` issues a key for one"
         )
     if not poles:
         raise InputError("every pole is revoked; `polefuse keys add-pole` issues a key for one")
     if (unfinished := access.previous_key_generations.keys() & poles) and (
-        unconfirmed := sorted(unfinished.intersection(_list_unconfirmed_poles(administrator)))
+        unconfirmed := sorted(unfinished.intersection(_list_unconfirmed_poles(connection)))
     ):
         raise ClusterError(
             f"{len(unconfirmed)} pole(s) may still need the key from before their last rotation, "
@@ -40,18 +42,19 @@ def rotate_pole_keys(administrator: Administrator, poles: Collection[int]) -> No
         )
     previous = {pole: access.key_generations.get(pole, 0) for pole in poles}
     generations = {pole: n + 1 for pole, n in previous.items()}
-    administrator.change_access(
+    change_access(
+        connection,
         replace(
             access,
             key_generations=access.key_generations | generations,
             previous_key_generations=access.previous_key_generations | previous,
-        )
+        ),
     )
 
 
-def rotate_root_key(administrator: Administrator) -> list[Node]:
+def rotate_root_key(connection: SiteConnection) -> list[Node]:
     """Give every pole a second key with a second root key. Return as issue_node_secrets does."""
-    access, directory = administrator.access, administrator.directory
+    access, directory = connection.access, connection.directory
     keys = select_root_keys(directory.load_root_keys(), access)
     if len(keys) > 1:
         raise InputError(
@@ -59,25 +62,33 @@ def rotate_root_key(administrator: Administrator) -> list[Node]:
             "`polefuse site pull` to write the key files of an interrupted rotation"
         )
     key_ids = tuple(map(compute_key_id, (directory.add_root_key(), *keys)))
-    return issue_node_secrets(administrator, replace(access, root_key_ids=key_ids))
+    access = exclude_removed_nodes(connection.site, replace(access, root_key_ids=key_ids))
+    return issue_node_secrets(connection, access)
 
 
-def retire_pole_keys(administrator: Administrator, force: bool) -> None:
+def exclude_removed_nodes(site: Site, access: AccessList) -> AccessList:
+    """Return access with the record that no removed node gets its first root key, which is new."""
+    excluded = {key: access.excluded_node_ids.get(key, ()) for key in access.root_key_ids}
+    excluded[access.root_key_ids[0]] = tuple({*site.removed_node_ids, *site.destroyed_node_ids})
+    return replace(access, excluded_node_ids=excluded)
+
+
+def retire_pole_keys(connection: SiteConnection, force: bool) -> None:
     """Invalidate the previous pole keys and root key. Without force, no pole may need them."""
-    access = administrator.access
-    if not force and (poles := _list_unconfirmed_poles(administrator)):
+    access = connection.access
+    if not force and (poles := _list_unconfirmed_poles(connection)):
         raise ClusterError(
             f"{len(poles)} pole(s) use their previous key or are silent, such as {poles[:10]}; "
             "install their files from poles/, or pass --force to lock them out"
         )
     retired = replace(access, previous_key_generations={}, root_key_ids=access.root_key_ids[:1])
-    administrator.change_access(retired)
+    change_access(connection, retired)
 
 
-def _list_unconfirmed_poles(administrator: Administrator) -> list[int]:
-    access, states = administrator.enforced_access, administrator.fetch_primary_states()
+def _list_unconfirmed_poles(connection: SiteConnection) -> list[int]:
+    access, states = connection.enforced_access, connection.fetch_primary_states()
     unconfirmed: set[int] = set()
-    for sector in administrator.site.sectors:
+    for sector in connection.site.sectors:
         if state := states.get(sector.id):
             unconfirmed.update(state.previous_key_poles, state.silent_poles, state.unheard_poles)
         else:
@@ -87,51 +98,62 @@ def _list_unconfirmed_poles(administrator: Administrator) -> list[int]:
     return sorted(unconfirmed - access.revoked_poles)
 
 
-def rotate_authority(administrator: Administrator) -> None:
+def rotate_authority(connection: SiteConnection) -> None:
     """Make the nodes trust a second certificate authority, which signs nothing yet."""
-    access, directory = administrator.access, administrator.directory
+    access, directory = connection.access, connection.directory
     if len(access.authorities) > 1:
         raise InputError(
             "there are two authorities; run `polefuse keys retire-authority` first, or "
             "`polefuse site pull` to write the ca.pem of an interrupted rotation"
         )
     authorities = (directory.load_authority(access).certificate, directory.add_authority())
-    administrator.change_access(replace(access, authorities=authorities))
+    change_access(connection, replace(access, authorities=authorities))
 
 
-def retire_authority(administrator: Administrator) -> None:
+def retire_authority(connection: SiteConnection) -> None:
     """Give every node a certificate of the second authority, and stop trusting the first."""
-    access = administrator.access
+    access = connection.access
     if len(access.authorities) <= 1:
         raise InputError("there is one authority; run `polefuse keys rotate-authority` first")
-    statuses = administrator.fetch_statuses()
-    for node in administrator.site.trusted_nodes:
+    statuses = connection.fetch_statuses()
+    for node in connection.site.trusted_nodes:
         # A node that does not trust the new authority could not fetch this change.
         if node not in statuses or statuses[node].access_revision < access.revision:
             raise ClusterError(f"node {node.name} is down or behind; nothing was changed")
-    issue_node_secrets(administrator, replace(access, authorities=access.authorities[-1:]))
+    issue_node_secrets(connection, replace(access, authorities=access.authorities[-1:]))
 
 
-def issue_node_secrets(administrator: Administrator, access: AccessList) -> list[Node]:
+def issue_node_secrets(connection: SiteConnection, access: AccessList) -> list[Node]:
     """Change to access, with a new private key and certificate for every trusted node.
 
     Return the nodes that keep their old secrets, because their public key is unknown.
     """
-    directory, statuses = administrator.directory, administrator.fetch_statuses()
-    authority = directory.load_authority(access)
-    root_keys = select_root_keys(directory.load_root_keys(), access)
-    encrypted, skipped_nodes = {}, []
-    for node in administrator.site.trusted_nodes:
+    directory, statuses = connection.directory, connection.fetch_statuses()
+    public_keys, kept_secrets, skipped_nodes = {}, {}, []
+    for node in connection.site.trusted_nodes:
         if public_key := _find_public_key(node, statuses) or directory.find_public_key(node):
-            pair = create_node_certificate(authority, node)
-            secrets = NodeSecrets(pair.private_key + pair.certificate, root_keys)
-            encrypted[node.id] = encrypt_secrets(secrets, public_key)
+            public_keys[node] = public_key
         else:
             skipped_nodes.append(node)
             if node.id in access.node_secrets:
-                encrypted[node.id] = access.node_secrets[node.id]
-    administrator.change_access(replace(access, node_secrets=encrypted))
+                kept_secrets[node.id] = access.node_secrets[node.id]
+    encrypted = encrypt_node_secrets(directory, access, public_keys) | kept_secrets
+    change_access(connection, replace(access, node_secrets=encrypted))
     return skipped_nodes
+
+
+def encrypt_node_secrets(
+    directory: SiteDirectory, access: AccessList, public_keys: Mapping[Node, bytes]
+) -> dict[int, bytes]:
+    """Return AccessList.node_secrets with a new certificate and the root keys of access."""
+    authority = directory.load_authority(access)
+    root_keys = select_root_keys(directory.load_root_keys(), access)
+    encrypted = {}
+    for node, public_key in public_keys.items():
+        pair = create_node_certificate(authority, node)
+        secrets = NodeSecrets(pair.private_key + pair.certificate, root_keys)
+        encrypted[node.id] = encrypt_secrets(secrets, public_key)
+    return encrypted
 
 
 def _find_public_key(node: Node, statuses: Mapping[Node, NodeStatus]) -> bytes | None:

@@ -1,8 +1,10 @@
 """The health of a whole site, combined from its nodes' statuses."""
 
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
+from http import HTTPStatus
 from statistics import median
 from typing import Final
 from urllib.parse import urlsplit
@@ -29,6 +31,7 @@ from polefuse.replication.interface import PeerStatus
 from polefuse.sector.status import SectorStatus
 
 _EXPIRY_WARNING_PERIOD: Final = timedelta(days=180)
+_TOKEN_WARNING_PERIOD: Final = timedelta(days=14)
 
 
 class NodeSummary(msgspec.Struct):
@@ -199,6 +202,23 @@ def _describe_maintenance(nodes: Sequence[NodeStatus]) -> Iterator[str]:
             )
 
 
+def _describe_credentials(nodes: Sequence[NodeStatus]) -> Iterator[str]:
+    if not nodes:
+        return
+    newest = max(nodes, key=lambda node: node.site_revision + node.access_revision).configuration
+    if node_ids := list(newest.removed_key_holder_ids):
+        yield (
+            f"the removed nodes with IDs {node_ids} may hold a valid root key, from which all pole "
+            "keys derive; run `polefuse keys rotate-root`, and then `retire-pole-keys`"
+        )
+    now_s, period_s = time.time(), _TOKEN_WARNING_PERIOD.total_seconds()
+    if count := sum(0 < time_s - now_s < period_s for time_s in newest.token_expiry_times_s):
+        yield (
+            f"{count} token(s) expire within {_TOKEN_WARNING_PERIOD.days} days; see `polefuse keys "
+            "list`"
+        )
+
+
 def _describe_sector_problems(sector: SectorTopology, state: SectorStatus) -> Iterator[str]:
     pole_names = {
         pole.id: f"{pole.name} at {item.name}"
@@ -275,6 +295,11 @@ def fetch_site_summary(directory: SiteDirectory) -> SiteSummary:
     # A subscriber's copy of the directory has no access list.
     access_revision = directory.load_access().revision if directory.access_path.exists() else 1
     running = [status for status in statuses.values() if isinstance(status, NodeStatus)]
+    if header.generation and any(_is_credential_failure(item) for item in statuses.values()):
+        summary.notes.append(
+            "a node that refuses the token or has an unknown certificate may have missed the "
+            "restore; see 'A node that was off' in docs/operating/backups.md"
+        )
     for name, local_revision, revisions in (
         ("site.toml", header.revision, [status.site_revision for status in running]),
         ("access.json", access_revision, [status.access_revision for status in running]),
@@ -287,6 +312,12 @@ def fetch_site_summary(directory: SiteDirectory) -> SiteSummary:
                 "disks, run `polefuse site restore`",
             )
     return summary
+
+
+def _is_credential_failure(status: NodeStatus | Failure) -> bool:
+    return isinstance(status, Failure) and (
+        status.status == HTTPStatus.UNAUTHORIZED or "CERTIFICATE_VERIFY_FAILED" in status.message
+    )
 
 
 def _list_running_peers(
@@ -325,5 +356,5 @@ def _summarize_site(
     running = [status for status in statuses.values() if isinstance(status, NodeStatus)]
     summary.losses += forecast_losses(topology, running)
     summary.problems[:0] = _describe_site_problems(running, summary.losses)
-    summary.notes += _describe_maintenance(running)
+    summary.notes += [*_describe_maintenance(running), *_describe_credentials(running)]
     return summary

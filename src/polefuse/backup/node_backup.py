@@ -8,17 +8,15 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 from polefuse.backup.sector_backup import SectorBackup, verify_continuation
-from polefuse.bundles.store import read_bundle_archive
-from polefuse.codec.bundle import load_bundle
-from polefuse.codec.bundle_archive import pack_bundle
+from polefuse.bundles.archives import read_bundle_archive
 from polefuse.config.files import SECRET_DIRECTORY_MODE, SECRET_MODE, replace_file
 from polefuse.config.site_directory import get_bundle_path
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
 from polefuse.replication.limits import MAX_UNSAVED_FRAMES
+from polefuse.server.configuration.files import CONFIGURATION_FILE_NAME
 from polefuse.server.configuration.node_assignment import (
-    CONFIGURATION_FILE_NAME,
     NodeAssignment,
     read_assignment,
 )
@@ -197,6 +195,18 @@ def _back_up_directory(
     return BackupSummary(len(jobs), sum(job.copied_bytes for job in jobs), problems)
 
 
+def _pack_site_bundle(site_bundle: str, bundle_hash: str) -> bytes | None:
+    """Return the archive of site_bundle if that is a built-in bundle with bundle_hash."""
+    # Imported here because a site without rollouts needs no Numba for its backups.
+    from polefuse.codec.bundle import load_bundle
+    from polefuse.codec.bundle_archive import pack_bundle
+
+    with contextlib.suppress(InputError):
+        if load_bundle(site_bundle).hash == bundle_hash:
+            return pack_bundle(site_bundle)
+    return None
+
+
 def _copy_bundles(source: Path, output: Path, assignment: NodeAssignment | None) -> Iterator[str]:
     """Copy the intact archives, and yield a problem for each required one that stays absent."""
     sectors, pattern = assignment.sectors if assignment else [], get_bundle_path(source, "*")
@@ -206,13 +216,8 @@ def _copy_bundles(source: Path, output: Path, assignment: NodeAssignment | None)
         if read_bundle_archive(output, bundle_hash) is not None:
             continue
         content = read_bundle_archive(source, bundle_hash)
-        with contextlib.suppress(InputError):  # The site's bundle may be a built-in one.
-            if (
-                assignment
-                and not content
-                and load_bundle(assignment.site_bundle).hash == bundle_hash
-            ):
-                content = pack_bundle(assignment.site_bundle)
+        if assignment and not content:
+            content = _pack_site_bundle(assignment.site.bundle, bundle_hash)
         if content is not None:
             create_directory((path := get_bundle_path(output, bundle_hash)).parent)
             replace_file(path, content)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from polefuse.config.files import SECRET_MODE, replace_file
 from polefuse.errors import InputError
+from polefuse.server.disk.generations import GENERATION_FILE_NAME, read_generation
 from polefuse.storage.copy_detection import RESTORED_MARKER_NAME
 from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.history_files import find_file_frames, update_lost_frames
@@ -44,6 +45,7 @@ def verify_continuation(source_path: Path, output_path: Path) -> None:
     source_file_path = output_path / _SOURCE_FILE_NAME
     if not (
         source_file_path.exists()
+        and read_generation(output_path) == read_generation(source_path)
         # A node that starts on a backup deletes this marker.
         and (output_path / RESTORED_MARKER_NAME).exists()
         and not (source_path / RESTORED_MARKER_NAME).exists()
@@ -129,6 +131,9 @@ class SectorBackup:
         source, backup = self._source, self._backup
         replace_file(backup.path / RESTORED_MARKER_NAME, b"", SECRET_MODE)
         replace_file(backup.path / _SOURCE_FILE_NAME, _identify_source(source.path), SECRET_MODE)
+        # Also an empty one is written, so that it replaces the file of any directory below a copy.
+        generation = f"{read_generation(source.path)}\n"
+        replace_file(backup.path / GENERATION_FILE_NAME, generation, SECRET_MODE)
         if not backup.has_identity:  # Version 0.2.0 wrote it after the history files.
             backup.directory.adopt_headerless_files("")
         backup.directory.save_identity()

@@ -3,6 +3,7 @@
 import contextlib
 from pathlib import Path
 
+from polefuse.bundles.archives import read_bundle_archive
 from polefuse.bundles.checks import validate_bundle
 from polefuse.codec.bundle import ModelBundle, load_bundle
 from polefuse.codec.bundle_archive import pack_bundle, unpack_bundle
@@ -11,15 +12,6 @@ from polefuse.config.site_directory import get_bundle_path
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
 from polefuse.logs import log_warning
-
-
-def read_bundle_archive(directory: Path, bundle_hash: str) -> bytes | None:
-    """Return the archive of a bundle if the site or data directory holds it intact."""
-    with contextlib.suppress(OSError, InputError):
-        content = get_bundle_path(directory, bundle_hash).read_bytes()
-        if unpack_bundle(content).hash == bundle_hash:
-            return content
-    return None
 
 
 class BundleStore:
@@ -50,14 +42,12 @@ class BundleStore:
     def __contains__(self, bundle_hash: str) -> bool:
         return bundle_hash in self.loaded or bundle_hash in self.problems
 
-    def load_archive(self, bundle_hash: str, *, is_decided: bool = False) -> bytes | None:
+    def load_archive(self, bundle_hash: str) -> bytes | None:
         """Make the bundle available in loaded and return its archive, if a disk holds it intact.
 
         The data directory then holds it too, since a backup copies nothing else.
-        The host's copy counts only with is_decided, so that it revives no change in a restore.
         """
-        host_directories = self._host_directories if is_decided else []
-        for directory in (self._data_directory, self._site_directory, *host_directories):
+        for directory in (self._data_directory, self._site_directory, *self._host_directories):
             if bundle_hash not in self._archives:
                 with contextlib.suppress(OSError, InputError):
                     self._unpack_archive(get_bundle_path(directory, bundle_hash).read_bytes())

@@ -8,8 +8,10 @@ from typing import Annotated
 
 import typer
 
-from polefuse.admin.administrator import Administrator
 from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.connection import SiteConnection
+from polefuse.admin.directory_checks import require_no_local_edits
+from polefuse.admin.site_changes import change_site
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
@@ -43,14 +45,16 @@ def exit_on_cluster_error() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def connect_administrator(
-    site_directory: Path, *, is_restore: bool = False
-) -> Iterator[Administrator]:
+def connect_site(
+    site_directory: Path, *, replaces_abandoned: bool = False
+) -> Iterator[SiteConnection]:
     """Connect to the running site, within exit_on_cluster_error."""
     try:
         with exit_on_cluster_error():
-            yield Administrator(
-                SiteDirectory(site_directory), report_progress, is_restore=is_restore
+            yield SiteConnection(
+                SiteDirectory(site_directory),
+                report_progress,
+                replaces_abandoned=replaces_abandoned,
             )
     except OSError as error:
         raise InputError(
@@ -60,15 +64,15 @@ def connect_administrator(
 
 
 @contextlib.contextmanager
-def edit_running_site(site_directory: Path) -> Iterator[Administrator]:
+def edit_running_site(site_directory: Path) -> Iterator[SiteConnection]:
     """Connect for a change that rewrites the site file, and print the revision that it reaches."""
-    with connect_administrator(site_directory) as administrator:
-        administrator.require_no_local_edits()
-        yield administrator
-        report_progress(f"The site is at revision {administrator.site.revision}.")
+    with connect_site(site_directory) as connection:
+        require_no_local_edits(connection)
+        yield connection
+        report_progress(f"The site is at revision {connection.site.revision}.")
 
 
-def change_site(site_directory: Path, edit: Callable[[Site], Site]) -> None:
+def apply_edit(site_directory: Path, edit: Callable[[Site], Site]) -> None:
     """Move the running site to edit(site)."""
-    with edit_running_site(site_directory) as administrator:
-        administrator.change_site(edit(administrator.site))
+    with edit_running_site(site_directory) as connection:
+        change_site(connection, edit(connection.site))

@@ -29,6 +29,7 @@ COMMAND_SUMMARIES = {
     "keys": "Add, revoke and rotate pole keys, API tokens and certificates.",
     "site": "Change the nodes, poles, budgets and model of a running site.",
     "backup": "Copy the data directory of a running or stopped node.",
+    "import-volume": "Add a late volume's results for the frames that read as lost.",
     "fit": "Fit a model bundle to a recording, or to tokens and labels.",
     "convert-sumo": "Convert a SUMO network and its FCD export to a trajectory file.",
     "ntcip": "Actuate a signal controller's detectors from an intersection's results.",

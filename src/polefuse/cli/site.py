@@ -1,18 +1,27 @@
 """polefuse site."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from polefuse.admin.directory_checks import (
+    has_diverged_site_file,
+    require_no_later_revision,
+    require_no_local_edits,
+)
+from polefuse.admin.disk_forecast import describe_deletion
 from polefuse.admin.histories import DEFAULT_TIMEOUT_S, bootstrap_site
 from polefuse.admin.load_factors import measure_load_factors
+from polefuse.admin.pull import pull_configuration
 from polefuse.admin.rollout import roll_out_bundle
-from polefuse.cli import site_poles
+from polefuse.admin.site_changes import change_site
+from polefuse.cli import site_poles, site_restore
 from polefuse.cli.admin_options import (
     SiteOption,
-    change_site,
-    connect_administrator,
+    apply_edit,
+    connect_site,
     edit_running_site,
     exit_on_cluster_error,
     report_progress,
@@ -27,6 +36,7 @@ from polefuse.errors import InputError
 
 command = typer.Typer(no_args_is_help=True)
 command.add_typer(site_poles.command)
+command.command("restore")(site_restore.restore_site)
 
 NodeArgument = Annotated[str, typer.Argument(help="Name or ID of a node.")]
 DestroyedOption = Annotated[
@@ -37,6 +47,10 @@ SectorsOption = Annotated[
     list[str] | None,
     typer.Option("--sector", help="Name or ID of a sector. May be repeated.", show_default="all"),
 ]
+_ROOT_KEY_REMINDER = (
+    "The removed server still holds the root key, from which all pole keys derive. Run `polefuse "
+    "keys rotate-root` to end that."
+)
 
 
 def _select_sectors(site: Site, names_or_ids: list[str] | None) -> tuple[Sector, ...]:
@@ -56,21 +70,6 @@ def bootstrap_history(
     report_progress(f"Started {count} sector(s)." if count else "The site is already bootstrapped.")
 
 
-@command.command("restore")
-def restore_history(
-    without_data: Annotated[
-        bool, typer.Option("--without-data", help="Start sectors of which no node has a copy anew.")
-    ] = False,
-    yes: Annotated[bool, typer.Option("--yes", help="Confirm the loss.")] = False,
-    site: SiteOption = Path(),
-) -> None:
-    """Resume service on nodes that were started from copies of their data directories."""
-    with connect_administrator(site, is_restore=True) as administrator:
-        require_confirmation("Results that no running node holds are declared lost for good", yes)
-        administrator.restore_site(without_data)
-        report_progress(f"The site is restored, at revision {administrator.site.revision}.")
-
-
 @command.command()
 def add_node(
     name: Annotated[str, typer.Argument(help="Name of the new node.")],
@@ -85,7 +84,7 @@ def add_node(
     """Add a node and create its certificate. It gets sectors from rebalance or replace-node."""
     is_bare_ipv6 = address.count(":") > 1 and "[" not in address
     host, port = parse_address(f"[{address}]" if is_bare_ipv6 else address, "address", port)
-    change_site(site, lambda current: site_edits.add_node(current, name, host, port, workers, zone))
+    apply_edit(site, lambda current: site_edits.add_node(current, name, host, port, workers, zone))
     report_progress(
         f"Copy site.toml, access.json, ca.pem and nodes/{name}/ to {host}, run `polefuse serve "
         f"--node {name} --data DIRECTORY` there, then `polefuse site rebalance` here."
@@ -95,16 +94,16 @@ def add_node(
 @command.command()
 def drain_node(node: NodeArgument, site: SiteOption = Path()) -> None:
     """Move all of a node's replicas, with their history, to the other nodes."""
-    with edit_running_site(site) as administrator:
-        current = administrator.site
-        target = site_edits.set_drained(current, node, True, administrator.down_ids)
-        administrator.change_site(target, [current.get_node(node).id])
+    with edit_running_site(site) as connection:
+        current = connection.site
+        target = site_edits.set_drained(current, node, True, connection.down_ids)
+        change_site(connection, target, [current.get_node(node).id])
 
 
 @command.command()
 def undrain_node(node: NodeArgument, site: SiteOption = Path()) -> None:
     """Let a drained node take replicas again at the next rebalance."""
-    change_site(site, lambda current: site_edits.set_drained(current, node, False))
+    apply_edit(site, lambda current: site_edits.set_drained(current, node, False))
 
 
 @command.command()
@@ -112,11 +111,13 @@ def remove_node(
     node: NodeArgument, destroyed: DestroyedOption = False, site: SiteOption = Path()
 ) -> None:
     """Drain a node, and remove it from the site."""
-    with edit_running_site(site) as administrator:
-        current, down_ids = administrator.site, administrator.down_ids
-        administrator.change_site(
-            site_edits.remove_node(current, node, destroyed=destroyed, down_ids=down_ids)
+    with edit_running_site(site) as connection:
+        current, down_ids = connection.site, connection.down_ids
+        change_site(
+            connection,
+            site_edits.remove_node(current, node, destroyed=destroyed, down_ids=down_ids),
         )
+    report_progress(_ROOT_KEY_REMINDER)
 
 
 @command.command()
@@ -127,9 +128,10 @@ def replace_node(
     site: SiteOption = Path(),
 ) -> None:
     """Move all of OLD's replicas to NEW, and remove OLD from the site."""
-    change_site(
+    apply_edit(
         site, lambda current: site_edits.replace_node(current, old, new, destroyed=destroyed)
     )
+    report_progress(_ROOT_KEY_REMINDER)
 
 
 @command.command()
@@ -150,17 +152,17 @@ def set_bundle(
     from polefuse.codec.bundle_archive import pack_bundle
 
     validate_new_bundle(load_bundle(bundle))
-    with connect_administrator(site) as administrator:
-        administrator.require_no_local_edits()
-        chosen = _select_sectors(administrator.site, sectors)
-        typer.echo(roll_out_bundle(administrator, pack_bundle(bundle), chosen, force))
+    with connect_site(site) as connection:
+        require_no_local_edits(connection)
+        chosen = _select_sectors(connection.site, sectors)
+        typer.echo(roll_out_bundle(connection, pack_bundle(bundle), chosen, force))
         report_progress(f"Copy this file to the poles of {len(chosen)} sector(s).")
 
 
 @command.command()
 def revert_bundle(sectors: SectorsOption = None, site: SiteOption = Path()) -> None:
     """Return sectors to the bundle that they used before their last set-bundle."""
-    change_site(
+    apply_edit(
         site, lambda current: site_edits.revert_bundle(current, _select_sectors(current, sectors))
     )
 
@@ -172,7 +174,7 @@ def set_budget(
     site: SiteOption = Path(),
 ) -> None:
     """Change a sector's uplink budget, from a frame that its replicas agree on."""
-    change_site(site, lambda current: site_edits.set_budget(current, sector, mbit_s))
+    apply_edit(site, lambda current: site_edits.set_budget(current, sector, mbit_s))
 
 
 @command.command()
@@ -188,12 +190,12 @@ def rebalance(
     """Even out the workers' load, also with any one node or zone down, moving few replicas."""
     load_factors = {}
     if measure_s:
-        with connect_administrator(site) as administrator:
-            administrator.require_no_local_edits()
-            load_factors = measure_load_factors(administrator, measure_s)
-    with edit_running_site(site) as administrator:
-        target = site_edits.rebalance_sectors(administrator.site, load_factors)
-        administrator.change_site(target, [node.id for node in target.nodes])
+        with connect_site(site) as connection:
+            require_no_local_edits(connection)
+            load_factors = measure_load_factors(connection, measure_s)
+    with edit_running_site(site) as connection:
+        target = site_edits.rebalance_sectors(connection.site, load_factors)
+        change_site(connection, target, [node.id for node in target.nodes])
 
 
 @command.command("apply")
@@ -207,18 +209,18 @@ def apply_site_file(
     site: SiteOption = Path(),
 ) -> None:
     """Move the running site to the state that an edited site.toml describes."""
-    with connect_administrator(site) as administrator:
-        administrator.require_no_later_revision()
-        target, running = administrator.local_site, administrator.site
+    with connect_site(site) as connection:
+        require_no_later_revision(connection)
+        target, running = connection.local_site, connection.site
         is_repetition = compute_checksum(target) == compute_checksum(running)
-        is_diverged = administrator.has_diverged_site_file() and not is_repetition
+        is_diverged = has_diverged_site_file(connection) and not is_repetition
         if target.revision < running.revision or is_diverged:
             problem = (
-                f"{administrator.directory.site_path} has revision = {target.revision}, but the "
+                f"{connection.directory.site_path} has revision = {target.revision}, but the "
                 f"site is at {running.revision}"
             )
             if is_diverged:
-                problem += " of another line of changes"
+                problem += " of another branch"
             if not force:
                 raise InputError(f"{problem}; run `polefuse site pull`, or pass --force")
             if target.retention_days < running.retention_days:
@@ -229,19 +231,21 @@ def apply_site_file(
         kept_ids = {pole.id for sector in target.sectors for pole in sector.poles}
         if lost_ids := {pole.id for sector in running.sectors for pole in sector.poles} - kept_ids:
             require_confirmation(f"{len(lost_ids)} pole(s) are removed permanently", is_confirmed)
-        if deletion := administrator.describe_deletion(target):
+        statuses = connection.fetch_statuses().values()
+        if deletion := describe_deletion(running, target, statuses, datetime.now(UTC)):
             require_confirmation(deletion, is_confirmed)
         # A file without edits describes the unfinished moves, so they are this command's purpose.
-        administrator.change_site(
+        change_site(
+            connection,
             site_edits.separate_zones(running, target),
             [node.id for node in running.nodes if is_repetition],
         )
-        report_progress(f"The site is at revision {administrator.site.revision}.")
+        report_progress(f"The site is at revision {connection.site.revision}.")
 
 
 @command.command("pull")
 def pull_site_file(site: SiteOption = Path()) -> None:
     """Overwrite site.toml and access.json with those that the running site uses."""
-    with connect_administrator(site) as administrator:
-        administrator.pull_configuration()
-        report_progress(f"Saved revision {administrator.site.revision}.")
+    with connect_site(site, replaces_abandoned=True) as connection:
+        pull_configuration(connection)
+        report_progress(f"Saved revision {connection.site.revision}.")

@@ -7,10 +7,12 @@ import typer
 from msgspec.structs import replace
 
 from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.directory_checks import require_no_local_edits
+from polefuse.admin.site_changes import change_site
 from polefuse.cli.admin_options import (
     SiteOption,
-    change_site,
-    connect_administrator,
+    apply_edit,
+    connect_site,
     report_progress,
 )
 from polefuse.config import pole_edits, site_edits
@@ -35,7 +37,7 @@ def add_intersections(
             current, add_pole_table(current.sectors, poles, budget_mbit_s)
         )
 
-    change_site(site, add_rows)
+    apply_edit(site, add_rows)
 
 
 @command.command()
@@ -46,9 +48,7 @@ def update_poles(
     """Apply a survey of existing intersections. A row with a new pole name adds that pole."""
     from polefuse.config.pole_table import apply_survey
 
-    change_site(
-        site, lambda current: replace(current, sectors=apply_survey(current.sectors, poles))
-    )
+    apply_edit(site, lambda current: replace(current, sectors=apply_survey(current.sectors, poles)))
 
 
 @command.command()
@@ -78,7 +78,7 @@ def move_pole(
             )
         return pole_edits.replace_poles(current, [moved])
 
-    change_site(site, edit_site)
+    apply_edit(site, edit_site)
 
 
 @command.command()
@@ -92,11 +92,11 @@ def adopt_corrections(
 
     An ambiguous correction is adopted only if its pole is named.
     """
-    with connect_administrator(site) as administrator:
-        administrator.require_no_local_edits()
-        running = administrator.site
+    with connect_site(site) as connection:
+        require_no_local_edits(connection)
+        running = connection.site
         by_id = {pole.id: pole for sector in running.sectors for pole in sector.poles}
-        states = administrator.fetch_primary_states()
+        states = connection.fetch_primary_states()
         named_ids = [running.get_pole(pole).id for pole in poles or ()]
         for sector in running.sectors:
             is_selected = not poles or any(pole.id in named_ids for pole in sector.poles)
@@ -127,7 +127,7 @@ def adopt_corrections(
             corrected.append(
                 pole_edits.correct_pose(by_id[pole_id], item.east_m, item.north_m, item.heading_deg)
             )
-        administrator.change_site(pole_edits.replace_poles(running, corrected))
+        change_site(connection, pole_edits.replace_poles(running, corrected))
         report_progress(f"Adopted {len(corrected)} correction(s).")
 
 
@@ -141,7 +141,7 @@ def remove_poles(
     def edit_site(current: Site) -> Site:
         return pole_edits.remove_poles(current, {current.get_pole(pole).id for pole in poles})
 
-    change_site(site, edit_site)
+    apply_edit(site, edit_site)
 
 
 @command.command()
@@ -155,4 +155,4 @@ def remove_intersections(
         ids = {current.get_intersection(item).id for item in intersections}
         return pole_edits.remove_intersections(current, ids)
 
-    change_site(site, edit_site)
+    apply_edit(site, edit_site)

@@ -5,21 +5,23 @@ import hmac
 import secrets
 import time
 from collections.abc import Container, Iterable, Mapping, Sequence
-from typing import Final, Literal
+from datetime import UTC, datetime
+from typing import Annotated, Final, Literal
 
 import msgspec
 from msgspec.structs import replace
 
-from polefuse.config.site import Id, Name, Record
+from polefuse.config.site import Id, Name, Record, Site
 from polefuse.errors import InputError
 
 POLE_KEY_BYTES: Final = 16
 ROOT_KEY_BYTES: Final = 32
 TOKEN_PREFIX: Final = "pf_"
 # `keys add-pole` raises a key generation by at least this, and a rotation by 1.
-MIN_REISSUE_STEP: Final = 1 << 16
+_MIN_REISSUE_STEP: Final = 1 << 16
 
 Role = Literal["subscriber", "admin"]
+Timestamp = Annotated[datetime, msgspec.Meta(tz=True)]
 
 
 class ApiToken(Record, frozen=True):
@@ -29,6 +31,8 @@ class ApiToken(Record, frozen=True):
     role: Role
     sha256: str
     intersections: tuple[Id, ...] = ()  # if not empty, it reads only the results of these
+    # UNSET is not encoded, so the checksums of the released access lists stay valid.
+    expires_at: Timestamp | msgspec.UnsetType = msgspec.UNSET
 
 
 class AccessList(Record, frozen=True):
@@ -49,6 +53,9 @@ class AccessList(Record, frozen=True):
     revision: int = 1
     lineage: tuple[str, ...] = ()  # as in Site
     format_version: Literal[1] = 1
+    changed_at: Timestamp | None = None  # None until the first change, and up to version 0.3.0
+    # By root key ID, the nodes that had been removed when it was created, and so never held it.
+    excluded_node_ids: dict[str, tuple[int, ...]] = msgspec.field(default_factory=dict)
 
 
 def hash_token(token: str) -> str:
@@ -60,6 +67,18 @@ def create_token(name: str, role: Role) -> tuple[str, ApiToken]:
     """Return a random bearer token and its entry for the access list."""
     token = TOKEN_PREFIX + secrets.token_urlsafe(32)
     return token, ApiToken(name, role, hash_token(token))
+
+
+def describe_token(token: ApiToken) -> str:
+    """Return the name, the role, the scope and the expiry of token in one line."""
+    scope = f" of intersections {list(token.intersections)}" if token.intersections else ""
+    expiry = f", valid until {format_time(token.expires_at)}" if token.expires_at else ""
+    return f"token {token.name!r}: {token.role}{scope}{expiry}"
+
+
+def format_time(timestamp: datetime) -> str:
+    """Return timestamp in UTC, to the second."""
+    return f"{timestamp.astimezone(UTC):%F %T} UTC"
 
 
 def exclude_intersections(access: AccessList, intersection_ids: Container[int]) -> AccessList:
@@ -88,10 +107,18 @@ def select_root_keys(known_keys: Sequence[bytes], access: AccessList) -> tuple[b
     return tuple(keys[key_id] for key_id in access.root_key_ids) or (known_keys[0],)
 
 
+def list_removed_key_holders(site: Site, access: AccessList) -> list[int]:
+    """Return the IDs of the removed nodes that may hold a valid root key."""
+    excluded_ids = set.intersection(
+        *(set(access.excluded_node_ids.get(key_id, ())) for key_id in access.root_key_ids or [""])
+    )
+    return sorted({*site.removed_node_ids, *site.destroyed_node_ids} - excluded_ids)
+
+
 def create_key_generation(previous: int) -> int:
-    """Return a generation above previous, and above those of earlier, given-up access lists."""
+    """Return a generation above previous, and above those of abandoned access lists."""
     # The random part separates two commands whose clocks are both behind previous.
-    return max(previous, time.time_ns() // 1000) + MIN_REISSUE_STEP + secrets.randbits(16)
+    return max(previous, time.time_ns() // 1000) + _MIN_REISSUE_STEP + secrets.randbits(16)
 
 
 def derive_valid_keys(

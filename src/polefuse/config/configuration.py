@@ -1,7 +1,10 @@
 """The settings that the nodes of a running site share, and the rules for changing them."""
 
 import hmac
+import secrets
 from typing import Final
+
+from msgspec.structs import replace
 
 from polefuse.config.access import AccessList
 from polefuse.config.geography import validate_distances
@@ -20,6 +23,10 @@ from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
 
 KEY_PROOF_HEADER: Final = "Polefuse-Key-Proof"
+# Above the revisions of any site that has never been restored, whatever the clock reads.
+_FIRST_RESTORE_REVISION: Final = 1_000_000
+# Applies if the clock is behind that of an earlier restore.
+_FALLBACK_REVISION_STEP: Final = 10_000
 
 
 class Configuration(Record, frozen=True):
@@ -40,11 +47,20 @@ class Configuration(Record, frozen=True):
         """Return whether both documents are those of other, or follow them."""
         return descends_from(self.site, other.site) and descends_from(self.access, other.access)
 
-    def seal_restore(self, revision: int) -> "Configuration":
-        """Return the successor that records a restore. Both of its documents have revision."""
+    def start_generation(self, access: AccessList, frame: int) -> "Configuration":
+        """Return the first configuration of a new generation, with the content of access.
+
+        Frames pass faster than changes are decided, so a revision that grows with the current
+        frame also exceeds those of the generations of which this configuration has no record.
+        """
+        revision = _FIRST_RESTORE_REVISION + max(frame - self.site.first_frame, 0)
+        highest_revision = max(self.site.revision, self.access.revision)
+        if revision <= highest_revision + 1:
+            revision = highest_revision + _FALLBACK_REVISION_STEP
+        site = replace(self.site, generation=secrets.token_hex(8))
         return Configuration(
-            seal_restored_revision(self.site, revision),
-            seal_restored_revision(self.access, revision),
+            seal_restored_revision(site, self.site, revision),
+            seal_restored_revision(access, self.access, revision),
         )
 
     def seal_documents(self) -> "Configuration":
@@ -65,6 +81,14 @@ class SharedConfiguration(Record, frozen=True, omit_defaults=True):
     @property
     def configuration(self) -> Configuration:
         return Configuration(self.site, self.access)
+
+
+class RestoreRequest(Record, frozen=True):
+    """Moves a node, and its data directory, to the new generation of configuration."""
+
+    configuration: Configuration
+    # The generations that the command has found on the disks. Another one is a concurrent restore.
+    replaced_generations: frozenset[str]
 
 
 class SectorEpoch(Record, frozen=True):
@@ -95,6 +119,11 @@ def require_same_site(current: Site, offered: Site) -> None:
             )
 
 
+def is_older_generation(site: Site, other: Site) -> bool:
+    """Return whether a restore that other descends from has replaced the generation of site."""
+    return site.generation != other.generation and site.revision < other.revision
+
+
 def merge_configurations(current: Configuration, offered: Configuration) -> Configuration:
     """Return the newer site and the newer access list. Raise InputError if they conflict."""
     require_same_site(current.site, offered.site)
@@ -108,9 +137,6 @@ def validate_successor(current: Configuration, successor: Configuration) -> None
     """Raise InputError unless successor is one valid change after current."""
     site_step = successor.site.revision - current.site.revision
     access_step = successor.access.revision - current.access.revision
-    is_restore = current.is_decided and min(site_step, access_step) > 1
-    if is_restore and successor == current.seal_restore(successor.site.revision):
-        return
     if site_step + access_step != 1 or not (
         current.is_decided and successor.is_decided and successor.descends_from(current)
     ):
@@ -130,7 +156,7 @@ def validate_successor(current: Configuration, successor: Configuration) -> None
 def validate_change(current: Site, target: Site) -> None:
     """Raise InputError if a running site cannot move from current to target."""
     validate_site(target)
-    for key in ("created_at", "id", "bundle", "policy"):
+    for key in ("created_at", "id", "generation", "bundle", "policy"):
         if getattr(current, key) != getattr(target, key):
             raise InputError(f"{key} cannot change while the site is running")
     _validate_node_changes(current, target)

@@ -79,7 +79,7 @@ def assign_key_salts(current: Site, target: Site) -> Site:
     """Return target, in which the poles of current keep their key_salt and the others get one.
 
     A restore can forget an ID. The salt keeps that pole's key from fitting another pole, while a
-    repetition of the given-up change yields the keys that are already installed.
+    repetition of the abandoned change yields the keys that are already installed.
     """
     salts = current.key_salts
 

@@ -1,7 +1,7 @@
-"""Checksums that tell a decided revision from an edited file, and from another line of changes.
+"""Checksums that tell a decided revision from an edited file, and from another branch.
 
-A restore skips revision numbers, so that its line is above every line that it gives up, also one
-that only a stopped node holds. In a lineage, one entry stands for all the skipped numbers.
+A restore skips revision numbers, so that its generation is above every branch that it abandons,
+also one that only a stopped node holds. In a lineage, one entry stands for the skipped numbers.
 """
 
 import hashlib
@@ -19,6 +19,8 @@ Document = TypeVar("Document", Site, AccessList)
 # 48 bits, which a Prometheus gauge holds exactly.
 _CHECKSUM_DIGITS: Final = 12
 _RESTORE_PREFIX: Final = "restore+"  # followed by the count of skipped revision numbers
+# A checksum covers these fields only if they are set, so those of version 0.3.0 stay valid.
+_OPTIONAL_FIELDS: Final = frozenset(("generation", "changed_at", "excluded_node_ids"))
 
 
 def hash_content(content: bytes) -> str:
@@ -28,7 +30,11 @@ def hash_content(content: bytes) -> str:
 
 def compute_checksum(document: Site | AccessList) -> str:
     """Return the checksum of all fields of document except lineage."""
-    fields = msgspec.structs.astuple(replace(document, lineage=()))
+    fields = [
+        value
+        for name, value in msgspec.structs.asdict(replace(document, lineage=())).items()
+        if value or name not in _OPTIONAL_FIELDS
+    ]
     # msgspec sorts sets, but only those dictionaries whose keys are strings.
     values = [sorted(item.items()) if isinstance(item, dict) else item for item in fields]
     return hash_content(msgspec.json.encode(values, order="deterministic"))
@@ -51,8 +57,8 @@ def index_lineage(document: Site | AccessList) -> dict[int, str]:
     return checksums
 
 
-def has_given_up(document: Site | AccessList, revision: int, lineage: tuple[str, ...]) -> bool:
-    """Return whether a restore among document's ancestors supersedes revision with lineage."""
+def has_abandoned(document: Site | AccessList, revision: int, lineage: tuple[str, ...]) -> bool:
+    """Return whether a restore among document's ancestors has abandoned revision with lineage."""
     checksums = index_lineage(document)
     restored_revision = max((item for item in checksums if item - 1 not in checksums), default=0)
     is_superseded = min(checksums, default=0) < revision < restored_revision
@@ -77,11 +83,12 @@ def seal_revision(document: Document, predecessor: Document | None = None) -> Do
     return replace(document, lineage=(*ancestors, compute_checksum(document)))
 
 
-def seal_restored_revision(document: Document, revision: int) -> Document:
-    """Return the content of document as revision, which gives up all other lines below it."""
+def seal_restored_revision(document: Document, predecessor: Document, revision: int) -> Document:
+    """Return document as a revision that follows predecessor, and abandons all other branches."""
     restored = replace(document, revision=revision)
-    entry = f"{_RESTORE_PREFIX}{revision - document.revision - 1}"
-    return replace(restored, lineage=(*_get_lineage(document), entry, compute_checksum(restored)))
+    entry = f"{_RESTORE_PREFIX}{revision - predecessor.revision - 1}"
+    lineage = (*_get_lineage(predecessor), entry, compute_checksum(restored))
+    return replace(restored, lineage=lineage)
 
 
 def seal_released_revision(document: Document, running: Document, site: Site) -> Document:
@@ -98,19 +105,18 @@ def seal_released_revision(document: Document, running: Document, site: Site) ->
     return document
 
 
-def descends_from(document: Document, ancestor: Document) -> bool:
-    """Return whether document is ancestor or follows it, as far as its lineage reaches.
+def has_ancestor(document: Site | AccessList, revision: int, checksum: str) -> bool:
+    """Return whether document is that revision or follows it, as far as its lineage reaches.
 
     Only the revisions of versions up to 0.2.0 can be missing from a lineage.
     """
     checksums = index_lineage(document)
-    is_missing = ancestor.revision < min(checksums, default=0)
-    return is_missing or checksums.get(ancestor.revision) == _get_lineage(ancestor)[-1]
+    return revision < min(checksums, default=0) or checksums.get(revision) == checksum
 
 
-def supersedes_revision(document: Document, other: Document) -> bool:
-    """Return whether document descends from other, or from a restore that has given other up."""
-    return descends_from(document, other) or has_given_up(document, other.revision, other.lineage)
+def descends_from(document: Document, ancestor: Document) -> bool:
+    """Return whether document is ancestor or follows it."""
+    return has_ancestor(document, ancestor.revision, _get_lineage(ancestor)[-1])
 
 
 def choose_revision(current: Document, offered: Document) -> Document:
@@ -125,7 +131,11 @@ def choose_revision(current: Document, offered: Document) -> Document:
     if not is_decided(offered):
         raise InputError(f"{subject} was edited by hand; use `polefuse site apply`")
     # No checksum protects the first revision, so a node may hold an edited copy of it.
-    if supersedes_revision(offered, current) or offered.revision > current.revision == 1:
+    if (
+        descends_from(offered, current)
+        or has_abandoned(offered, current.revision, current.lineage)
+        or offered.revision > current.revision == 1
+    ):
         return offered if offered.revision > current.revision else current
     if offered.revision == current.revision:
         raise InputError(f"{subject} already has other content")

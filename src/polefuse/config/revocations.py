@@ -1,17 +1,17 @@
-"""Revocations that hold on every line of access lists, and so need no revision number."""
+"""Revocations that need no revision number, for when the voters cannot decide one."""
 
 from collections.abc import Collection
 
 import msgspec
 from msgspec.structs import replace
 
-from polefuse.config.access import MIN_REISSUE_STEP, AccessList, create_key_generation
-from polefuse.config.revisions import descends_from, hash_content, is_decided
+from polefuse.config.access import AccessList, create_key_generation
+from polefuse.config.revisions import hash_content
 from polefuse.config.site import Record
 
 
 class Revocations(Record, frozen=True):
-    """A set that only grows, so that nodes can merge their copies in any order."""
+    """A set that only grows within a generation, so that nodes can merge copies in any order."""
 
     token_digests: frozenset[str] = frozenset()
     # By pole ID, the lowest key generation that may be valid.
@@ -76,28 +76,6 @@ class Revocations(Record, frozen=True):
                 if pole not in poles
             },
         )
-
-
-def extract_decided_revocations(previous: AccessList, access: AccessList) -> Revocations:
-    """Return what a node must remember when it replaces previous, in case access is given up."""
-    if not (is_decided(previous) and is_decided(access)) or previous == access:
-        return Revocations()
-    if not descends_from(access, previous):
-        access = previous  # Its revoked poles are all that a list shows without its predecessor.
-    # Retired keys are omitted: after a restore, a repeated rotation must readmit their poles.
-    oldest_generations = {
-        pole: previous.key_generations.get(pole, 0) + 1
-        for pole, generation in access.key_generations.items()
-        if generation - previous.key_generations.get(pole, 0) >= MIN_REISSUE_STEP
-    }
-    for pole in access.revoked_poles:
-        oldest_generations[pole] = access.key_generations.get(pole, 0) + 1
-    return Revocations(
-        frozenset(item.sha256 for item in previous.tokens).difference(
-            item.sha256 for item in access.tokens
-        ),
-        oldest_generations,
-    )
 
 
 def extract_revocations(current: AccessList, target: AccessList) -> Revocations:

@@ -44,6 +44,7 @@ Port = Annotated[int, Meta(ge=1, le=MAX_PORT)]
 PhaseMs = Annotated[int, Meta(ge=0, lt=100)]
 HelloPeriod = Annotated[int, Meta(gt=0, le=MAX_HELLO_PERIOD, multiple_of=HELLO_PERIOD_STEP)]
 BundleHash = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
+Generation = Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")]
 Routing = Literal["pair", "spread", "owner"]
 
 
@@ -62,6 +63,11 @@ def is_loopback_host(host: str) -> bool:
 
 class Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Base of the immutable configuration structs; change one with msgspec.structs.replace."""
+
+
+def describe_generation(generation: str) -> str:
+    """Return how messages name generation."""
+    return f"generation {generation}" if generation else "the initial generation"
 
 
 def format_url(scheme: str, host: str, port: int) -> str:
@@ -221,6 +227,8 @@ class Site(Record, frozen=True):
     lineage: tuple[str, ...] = ()
     id: str = ""  # random; empty in a site that version 0.1.0 created
     format_version: Literal[1] = 1
+    # Random, and replaced by each restore. It is empty until the first one.
+    generation: Generation = ""
 
     @property
     def first_frame(self) -> int:

@@ -6,17 +6,18 @@ bundles/HASH.zip                  models from `polefuse site set-bundle`, for th
 poles/ID.toml                     secret of that pole
 subscriber.token                  for subscribers, with ca.pem
 admin/                            secrets that stay with the administrator
-admin/admin.token.new             exists while a revoked admin.token is being replaced
 admin/bootstrap/sector-ID         exists until that sector's history is started
 admin/bootstrap/sector-ID.sent    exists from then until its replicas are ready
 admin/new-nodes/ID-NAME           exists from before a node is added until it has its secrets
 admin/revocations.json            the revocations that access.json may lack, if there are any
+admin/restore.json                exists while a restore is unfinished
 """
 
+import contextlib
 import fcntl
 import os
 import secrets
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -72,7 +73,7 @@ class SiteDirectory:
         self.site_path = path / "site.toml"
         self.access_path = path / "access.json"
         self.ca_path = path / "ca.pem"
-        self.pending_token_path = path / "admin" / "admin.token.new"
+        self.pending_restore_path = path / "admin" / "restore.json"
         self._ca_key_path = path / "admin" / "ca.key"
         self._revocations_path = path / "admin" / "revocations.json"
 
@@ -119,6 +120,16 @@ class SiteDirectory:
         path = self.path / site.bundle
         return str(path) if path.exists() else site.bundle
 
+    @contextlib.contextmanager
+    def lock_files(self) -> Iterator[None]:
+        """Exclude the other commands that change this directory."""
+        descriptor = os.open(self._ca_key_path.parent, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            yield
+        finally:
+            os.close(descriptor)
+
     def load_site(self) -> Site:
         """Read and validate site.toml."""
         return read_file(self.site_path, parse_site, _SITE_HINT)
@@ -143,16 +154,13 @@ class SiteDirectory:
         if (merged := saved | revocations) != saved:
             replace_file(self._revocations_path, msgspec.json.encode(merged), SECRET_MODE)
 
+    def clear_revocations(self) -> None:
+        """Delete revocations.json, which applies only to the generation of site.toml."""
+        self._revocations_path.unlink(missing_ok=True)
+
     def load_token(self, role: Role) -> str:
         """Read the initial bearer token of role."""
         return read_file(self.get_token_path(role), parse_token)
-
-    def load_pending_token(self) -> str | None:
-        """Read the token that is to replace the admin token, if there is one."""
-        try:
-            return read_file(self.pending_token_path, parse_token)
-        except InputError:
-            return None
 
     def load_root_keys(self, node: Node | None = None) -> tuple[bytes, ...]:
         """Read node's or the administrator's copy of the keys from which pole keys are derived."""
@@ -182,14 +190,22 @@ class SiteDirectory:
     def add_root_key(self) -> bytes:
         """Save and return a new root key. It is unused until an access list names it."""
         key = secrets.token_bytes(ROOT_KEY_BYTES)
-        _append_secret(self._get_root_key_path(None), key.hex())
+        self._append_secret(self._get_root_key_path(None), key.hex())
         return key
 
     def add_authority(self) -> str:
         """Save the private key of a new certificate authority, and return its certificate."""
         authority = create_authority()
-        _append_secret(self._ca_key_path, authority.private_key)
+        self._append_secret(self._ca_key_path, authority.private_key)
         return authority.certificate
+
+    def _append_secret(self, path: Path, text: str) -> None:
+        # The lock keeps a concurrent rotation from overwriting a key that the nodes then use.
+        try:
+            with self.lock_files():
+                replace_file(path, f"{read_file(path, str.strip)}\n{text}", SECRET_MODE)
+        except OSError as error:
+            raise InputError(f"{path}: {error.strerror}; nothing was changed") from None
 
     def save_site(self, site: Site) -> None:
         """Replace site.toml."""
@@ -255,18 +271,6 @@ def _parse_root_keys(text: str) -> tuple[bytes, ...]:
     if {len(key) for key in keys} != {ROOT_KEY_BYTES}:
         raise InputError(f"expected one key of {ROOT_KEY_BYTES} bytes on each line")
     return keys
-
-
-def _append_secret(path: Path, text: str) -> None:
-    # The lock keeps a concurrent rotation from overwriting a key that the nodes then use.
-    descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        replace_file(path, f"{read_file(path, str.strip)}\n{text}", SECRET_MODE)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}; nothing was changed") from None
-    finally:
-        os.close(descriptor)
 
 
 def write_site_directory(path: Path, site: Site) -> SiteDirectory:

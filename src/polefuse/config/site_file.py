@@ -15,13 +15,15 @@ format_version = {site.format_version}
 # Every change sets these two keys, by which nodes recognize an unedited file. Do not edit them.
 revision = {site.revision}
 lineage = {lineage}
+{generation}\
 name = {name}
 # Stored files name the site by these two keys, so never change them. No frame is earlier.
 id = {id}
 created_at = {created_at}
 # Saved results are deleted after this many days.
 retention_days = {site.retention_days}
-# Model bundle: "compact", "dense", or a path from `polefuse fit`, relative to this file.
+# Model bundle: "detections" for detectors that list objects, "compact" or "dense" for feature
+# tokens, or a path from `polefuse fit`, relative to this file.
 bundle = {bundle}
 # How each sector's uplink budget is divided between its poles.
 policy = {policy}
@@ -43,6 +45,7 @@ destroyed_node_ids = {destroyed_node_ids}
 # The poles of sector s send to UDP port + s. Use one worker per core.
 # If the nodes have a zone, such as zone = "east", a sector's replicas are in three different ones.
 """
+_GENERATION_LINES = '# `polefuse site restore` sets this key.\ngeneration = "{}"\n'
 _SECTORS_COMMENT = """
 # Sectors. The poles of a sector share one uplink.
 #   budget_mbit_s  uplink budget, including IP and UDP headers
@@ -63,6 +66,7 @@ class SiteHeader(msgspec.Struct):
     revision: int = 1
     destroyed_node_ids: tuple[int, ...] = ()
     lineage: tuple[str, ...] = ()
+    generation: str = ""
 
 
 def parse_site(text: str) -> Site:
@@ -85,6 +89,7 @@ def format_site(site: Site) -> str:
         id=quote_toml_string(site.id),
         name=quote_toml_string(site.name),
         lineage=_format_strings(site.lineage),
+        generation=_GENERATION_LINES.format(site.generation) if site.generation else "",
         created_at=site.created_at.isoformat(),
         bundle=quote_toml_string(site.bundle),
         removed_node_ids=list(site.removed_node_ids),

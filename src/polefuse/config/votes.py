@@ -34,10 +34,8 @@ class Vote(Record, frozen=True, omit_defaults=True):
     base_checksum: str
     promised: Ballot = (0, 0)
     accepted: Proposal | None = None
-    # The node has voted in a later round and then lost its disk, so accepted may be missing.
+    # The node has voted in a later round and lost that round's base, so it casts no vote.
     is_incomplete: bool = False
-    # The data directory that received accepted is gone, and only the cache directory had it.
-    is_recovered: bool = False
     # The node has started without a record of its votes, and has not caught up since. It may have
     # promised and accepted anything, in this round or in a later one.
     lacks_earlier_votes: bool = False
@@ -85,12 +83,8 @@ def intersects_every_quorum(weights: Mapping[Node, int], votes: Mapping[Node, Vo
 def merge_votes(own: Vote, others: Iterable[Vote]) -> Vote:
     """Return a vote with the highest promise and the highest accepted proposal of one round."""
     votes = [own, *others]
-    latest = max(
-        votes,
-        key=lambda vote: (vote.accepted.ballot if vote.accepted else (0, 0), not vote.is_recovered),
-    )
-    promised = max(vote.promised for vote in votes)
-    return Vote(own.base_checksum, promised, latest.accepted, is_recovered=latest.is_recovered)
+    latest = max(votes, key=lambda vote: vote.accepted.ballot if vote.accepted else (0, 0))
+    return Vote(own.base_checksum, max(vote.promised for vote in votes), latest.accepted)
 
 
 def cast_vote(current: Configuration, vote: Vote, proposal: Proposal) -> Vote:

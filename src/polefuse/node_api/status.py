@@ -90,6 +90,29 @@ class CredentialStatus(msgspec.Struct, frozen=True):
     error: str | None
 
 
+class VolumeStatus(msgspec.Struct, frozen=True):
+    """What the data directory held when the node started, or last changed its generation."""
+
+    generations: frozenset[str] = frozenset()  # of the replicas that had a history
+    # Of the site file in its configuration.json; 0 without one.
+    site_revision: int = 0
+    site_checksum: str = ""
+
+
+class ConfigurationStatus(msgspec.Struct, frozen=True):
+    """The facts about a node's configuration that need no admin token."""
+
+    generation: str = ""
+    volume: VolumeStatus = VolumeStatus()
+    removed_key_holder_ids: tuple[int, ...] = ()  # the removed nodes that may hold a root key
+    token_expiry_times_s: tuple[float, ...] = ()  # Unix times
+
+    @property
+    def is_volume_refused(self) -> bool:
+        """Whether the node runs no replica, because its data is of another generation."""
+        return bool(self.volume.generations - {self.generation})
+
+
 class NodeStatus(msgspec.Struct, frozen=True):
     """A whole node. The answering worker's part is current; the others are up to 1 s old.
 
@@ -114,3 +137,6 @@ class NodeStatus(msgspec.Struct, frozen=True):
     sectors: list[HostedSectorStatus]
     # By sector ID, the history on the disk at the last site revision, also without a replica.
     stored_histories: dict[int, str] = {}
+    configuration: ConfigurationStatus = ConfigurationStatus()
+    # The Unix time at which the last complete `polefuse backup` of the node began; 0 without one.
+    last_backup_s: float = 0

@@ -43,6 +43,7 @@ class LossyCluster:
 
     def recover_vote(self, node, peers):
         self.stores[node].recover_vote({peer: self.stores[peer].get_vote() for peer in peers})
+        self.stores[node].save_configuration()
 
     def restart_node(self, node):
         self.stores[node] = ConfigurationStore(
@@ -106,7 +107,9 @@ class LossyCluster:
 
 class ReliableCluster(LossyCluster):
     def call_node(self, node, method, argument):
-        return getattr(self.stores[node.id], method)(argument)
+        answer = getattr(self.stores[node.id], method)(argument)
+        self.stores[node.id].save_configuration()
+        return answer
 
 
 def empty_data_directory(cluster, node):

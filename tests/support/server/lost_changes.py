@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import tempfile
 
 import pytest
 
@@ -24,7 +25,7 @@ def replace_directory(cluster, name, source_name):
 
 
 @contextlib.contextmanager
-def unmount_volumes(cluster):
+def unmount_volumes(cluster, resumes_service=True):
     with restart_nodes(cluster):
         for name in NAMES:
             (cluster.path / name).rename(cluster.path / f"{name}-volume")
@@ -33,7 +34,8 @@ def unmount_volumes(cluster):
         for name in NAMES:
             shutil.rmtree(cluster.path / name)
             (cluster.path / f"{name}-volume").rename(cluster.path / name)
-    cluster.wait_until_ready()
+    if resumes_service:
+        cluster.wait_until_ready()
 
 
 def create_copies(cluster):
@@ -42,6 +44,26 @@ def create_copies(cluster):
         options = ("--data", cluster.path / name, "--output", cluster.path / f"{name}-copy")
         cluster.run_command("backup", *options)
     shutil.copytree(cluster.directory.path, cluster.path / "site-copy")
+
+
+def replace_machines(cluster, monkeypatch, names=(*NAMES, "site")):
+    """Start the nodes on new machines from the copies of names, and keep the original volumes."""
+    with restart_nodes(cluster):
+        host_path = tempfile.mkdtemp(prefix="host-", dir=cluster.path)
+        monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", host_path)
+        for name in names:
+            shutil.rmtree(cluster.path / f"{name}-volume", ignore_errors=True)
+            (cluster.path / name).rename(cluster.path / f"{name}-volume")
+            shutil.copytree(cluster.path / f"{name}-copy", cluster.path / name)
+
+
+def restore_site(cluster, *options, expected_status=0):
+    """Run `site restore`, by default with --keep-credentials, and return its messages."""
+    choice = () if "--new-credentials" in options else ("--keep-credentials",)
+    arguments = ("site", "restore", "--yes", *choice, *options)
+    message = cluster.run_command(*arguments, expected_status=expected_status).stderr
+    cluster.token = cluster.directory.load_token("subscriber")
+    return message
 
 
 def install_copies(cluster, names):

@@ -3,9 +3,11 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from polefuse.config.access import AccessList, create_token
 from polefuse.config.configuration import Configuration
+from polefuse.config.revisions import seal_revision
 from polefuse.server.configuration.store import ConfigurationStore
 from tests.support.process_cluster import Cluster
 from tests.support.server.configuration_rounds import SITE
@@ -24,7 +26,13 @@ def cluster(tmp_path):
 
 def start_store(path):
     (path / "data").mkdir(exist_ok=True)
-    return ConfigurationStore(path / "data", 0, INSTALLED, path / "cache")
+    return ConfigurationStore(path / "data", 0, INSTALLED, path / "host")
+
+
+def adopt_access(store, **fields):
+    access = store.configuration.access
+    store.adopt_configuration(Configuration(SITE, seal_revision(replace(access, **fields), access)))
+    store.save_configuration()
 
 
 def stop_node(cluster, name):

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import time
 from collections.abc import Awaitable, Callable, Collection, Container, Iterable
 from http import HTTPStatus
 from typing import Final
@@ -22,7 +24,7 @@ SCOPE_KEY: Final = web.RequestKey[set[str]]("scope")
 # The handlers of these routes call require_scope themselves.
 SECTOR_STREAM_PATH: Final = "/v1/sectors/{sector}/results"
 SITE_PATH: Final = "/v1/site"
-_INVALID_TOKEN_MESSAGE: Final = "missing or invalid bearer token"
+_INVALID_TOKEN_MESSAGE: Final = "missing, invalid or expired bearer token"
 
 
 def require_scope(scope: set[str], intersections: Collection[str | None], **fields: object) -> None:
@@ -33,9 +35,16 @@ def require_scope(scope: set[str], intersections: Collection[str | None], **fiel
 
 
 class Authorizer:
-    """Maps bearer tokens to roles, and disconnects the open requests of revoked tokens."""
+    """Maps bearer tokens to roles, and disconnects the open requests of ended tokens."""
 
-    def __init__(self, verify_node_proof: Callable[[str], bool] = lambda _: False) -> None:
+    def __init__(
+        self,
+        verify_node_proof: Callable[[str], bool] = lambda _: False,
+        read_time_s: Callable[[], float] = time.time,
+    ) -> None:
+        self._read_time_s = read_time_s
+        self._expiry_times_s: dict[str, float] = {}  # by digest, of the tokens in _roles
+        self._next_expiry_s = math.inf
         self._verify_node_proof = verify_node_proof
         self._proof_digests: set[str] = set()  # of the proofs of the valid root keys
         self._scopes: dict[str, set[str]] = {}  # by digest, the intersection IDs of limited tokens
@@ -64,8 +73,26 @@ class Authorizer:
             for token in access.tokens
             if token.intersections
         }
+        self._expiry_times_s = {
+            item.sha256: item.expires_at.timestamp() for item in access.tokens if item.expires_at
+        }
+        self._next_expiry_s = -math.inf
+        self.expire_tokens()
+        if not keeps_requests:
+            self._close_requests(kept_digests=())
+
+    def expire_tokens(self) -> None:
+        """Stop accepting the tokens that have expired, and end their requests. Call it often."""
+        if (now_s := self._read_time_s()) < self._next_expiry_s:
+            return
+        for digest in [key for key, time_s in self._expiry_times_s.items() if time_s <= now_s]:
+            del self._expiry_times_s[digest], self._roles[digest]
+        self._next_expiry_s = min(self._expiry_times_s.values(), default=math.inf)
+        self._close_requests(self._roles)
+
+    def _close_requests(self, kept_digests: Container[str]) -> None:
         for transport, digest in list(self._open_requests.items()):
-            if transport is not None and not (keeps_requests and digest in self._roles):
+            if transport is not None and digest not in kept_digests:
                 del self._open_requests[transport]
                 self._disconnections.add_call(transport.abort)
 

@@ -1,6 +1,7 @@
 """A node's status in the Prometheus text format."""
 
 import itertools
+import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Final
 
@@ -195,6 +196,21 @@ def _build_families(node: NodeStatus) -> Iterator[Metric]:
         yield _build_family(name, text, [], [([], read_node(node))])
     yield _build_family("build_info", "The software version.", ["version"], [([node.version], 1)])
     yield _build_family("model_info", "The site file's bundle.", ["hash"], [([node.model_hash], 1)])
+    yield _build_family(
+        "last_backup_timestamp_seconds",
+        "When the last complete backup began; 0 without one, and absent without replicas.",
+        [],
+        [([], node.last_backup_s)] if node.sectors else [],
+    )
+    expiry_times_s = [
+        item for item in node.configuration.token_expiry_times_s if item > time.time()
+    ]
+    yield _build_family(
+        "token_expiry_timestamp_seconds",
+        "When the next token expires; absent if none will.",
+        [],
+        [([], min(expiry_times_s))] if expiry_times_s else [],
+    )
     for name, text, read_worker in _WORKER_METRICS:
         yield _build_family(
             name, text, ["worker"], [([item.index], read_worker(item)) for item in node.workers]

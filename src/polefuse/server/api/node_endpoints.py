@@ -24,10 +24,7 @@ ACCESS_REVISION_HEADER: Final = "Polefuse-Access-Revision"
 CONFIGURATION_TAG_HEADER: Final = "Polefuse-Configuration-Tag"
 # Present in such an answer if the node serves tokens with that revision.
 SERVING_HEADER: Final = "Polefuse-Serving"
-# Present if the node awaits no restore, although it may await a newer access list.
-CONFIRMED_HEADER: Final = "Polefuse-Confirmed"
-# The access revision that only the node's cache directory has, or 0.
-LOST_REVISION_HEADER: Final = "Polefuse-Lost-Access-Revision"
+GENERATION_HEADER: Final = "Polefuse-Generation"
 # The result of Revocations.compute_rank for the node's revocations.
 REVOCATIONS_RANK_HEADER: Final = "Polefuse-Revocations-Rank"
 _ADOPTION_POLL_INTERVAL_S: Final = 0.1
@@ -76,9 +73,6 @@ class NodeEndpoints:
         """Refuse while the access list may predate a revocation, as that of a copy may."""
         if reason := self.configuration.outdated_reason:
             raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, f"this node is behind: {reason}")
-        await self._verify_confirmation()
-
-    async def _verify_confirmation(self) -> None:
         if not self._is_access_list_current:
             status = await self._status.read_node_status()
             is_confirmed = any(sector.replication.is_confirmed for sector in status.sectors)
@@ -100,11 +94,9 @@ class NodeEndpoints:
             )
             tag = format_configuration_tag(self.configuration)
             response.headers[CONFIGURATION_TAG_HEADER] = tag
-            response.headers[LOST_REVISION_HEADER] = str(self.configuration.lost_access_revision)
+            response.headers[GENERATION_HEADER] = site.generation
             response.headers[REVOCATIONS_RANK_HEADER] = str(self.configuration.revocations_rank)
             with contextlib.suppress(ApiError):
-                await self._verify_confirmation()
-                response.headers[CONFIRMED_HEADER] = "1"
                 await self.verify_access_list()
                 response.headers[SERVING_HEADER] = "1"
 
@@ -153,8 +145,12 @@ class NodeEndpoints:
     async def put_configuration(self, request: web.Request) -> web.Response:
         """Adopt the parts of the request's configuration that have a higher decided revision."""
         await self._forward_request(RequestKind.CONFIGURATION, request)
-        site, access = self.configuration.site, self.configuration.access
-        return build_json_response(Revisions(site.revision, access.revision))
+        return self._build_revisions()
+
+    async def put_restore(self, request: web.Request) -> web.Response:
+        """Move to the request's generation. That restarts the workers, and so ends the request."""
+        await self._forward_request(RequestKind.RESTORE, request)
+        return self._build_revisions()
 
     async def get_vote(self, request: web.Request) -> web.StreamResponse:
         """Answer with this node's state in the round on the next configuration."""
@@ -164,6 +160,10 @@ class NodeEndpoints:
         """Answer with this node's vote on the next configuration."""
         vote_json = await self._forward_request(RequestKind.PROPOSAL, request)
         return await self._send_document(request, vote_json)
+
+    def _build_revisions(self) -> web.Response:
+        site, access = self.configuration.site, self.configuration.access
+        return build_json_response(Revisions(site.revision, access.revision))
 
     async def _forward_request(self, kind: RequestKind, request: web.Request) -> bytes:
         chunks, byte_count = [], 0

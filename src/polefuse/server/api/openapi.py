@@ -5,7 +5,7 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
-from polefuse.config.configuration import SectorEpoch, SharedConfiguration
+from polefuse.config.configuration import RestoreRequest, SectorEpoch, SharedConfiguration
 from polefuse.config.topology import CentrePeriod, ReplicaUrl, SectorRoute, SiteTime, Topology
 from polefuse.config.votes import Proposal, Vote
 from polefuse.node_api.status import NodeStatus
@@ -209,6 +209,14 @@ _OPERATIONS: Final = (
         Revisions,
         (400, 401, 403, 409, 507),
         request_type=SharedConfiguration,
+    ),
+    _Operation(
+        "putRestore",
+        "/v1/admin/restore",
+        "Move to a new generation. Only a repetition gets an answer. Needs an admin token.",
+        Revisions,
+        (400, 401, 403, 409, 507),
+        request_type=RestoreRequest,
     ),
     _Operation(
         "getVote",

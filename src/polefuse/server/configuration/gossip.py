@@ -11,7 +11,7 @@ import msgspec
 from polefuse.config.site import Replica
 from polefuse.constants import SECOND_NS
 from polefuse.server.api.node_endpoints import format_configuration_tag
-from polefuse.server.configuration.sync import ConfigurationSynchronizer, Decision
+from polefuse.server.configuration.sync import ConfigurationSynchronizer, ConfigurationVersion
 from polefuse.server.network.peer_links import PeerLinks
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.worker_configuration import WorkerConfiguration
@@ -40,8 +40,7 @@ class Announcement(msgspec.Struct, frozen=True, array_like=True, tag=0):
     site_revision: int
     access_revision: int
     checksum: str
-    missed_decisions: list[Decision]
-    lost_access_revision: int = 0  # which only the sender's cache directory has
+    missed_decisions: list[ConfigurationVersion]
     revocations_checksum: str = ""
     # In decimal, since it can exceed the 64 bits of a MessagePack integer.
     revocations_rank: Annotated[str, msgspec.Meta(pattern="^[0-9]{1,40}$")] = "0"
@@ -65,7 +64,7 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, tag=2):
 GossipMessage = Announcement | ChunkRequest | Chunk
 _decode_message: Final = msgspec.msgpack.Decoder(GossipMessage).decode
 # A peer, or the missed decisions that this node's own vote may hold.
-_Source = Replica | frozenset[Decision]
+_Source = Replica | frozenset[ConfigurationVersion]
 
 
 class ConfigurationGossip:
@@ -91,7 +90,7 @@ class ConfigurationGossip:
         # The latest of each peer, and its monotonic arrival time.
         self._announcements: dict[Replica, tuple[Announcement, float]] = {}
         self._announcement_s = self._fetch_s = 0.0  # the earliest time of the next one
-        self._announced_decisions = frozenset[Decision]()
+        self._announced_decisions = frozenset[ConfigurationVersion]()
         self._connected_peers: set[Replica] = set()  # at the previous run_checks
         self._fetch_tasks: dict[_Source, asyncio.Task[None]] = {}
         self._pending_chunks: dict[tuple[Replica, int], asyncio.Future[Chunk]] = {}  # by offset
@@ -114,7 +113,7 @@ class ConfigurationGossip:
         if isinstance(message, Announcement):
             if message.site_identity == configuration.site.compute_identity():
                 self._announcements[peer] = message, time.monotonic()
-                decision = Decision(
+                decision = ConfigurationVersion(
                     message.site_revision, message.access_revision, message.checksum
                 )
                 self._synchronizer.record_decisions([decision, *message.missed_decisions])
@@ -145,7 +144,6 @@ class ConfigurationGossip:
                 access.revision,
                 configuration.checksum,
                 missed_decisions,
-                configuration.lost_access_revision,
                 configuration.revocations_checksum,
                 str(0 if configuration.is_placeholder else configuration.revocations_rank),
             )
@@ -155,9 +153,7 @@ class ConfigurationGossip:
         revisions = dict.fromkeys(self._synchronizer.list_revocation_sources(), access.revision + 1)
         sources: list[_Source] = [frozenset(missed_decisions)] if missed_decisions else []
         for peer, (item, received_s) in self._announcements.items():
-            revisions[peer.node] = max(
-                revisions.get(peer.node, 0), item.access_revision, item.lost_access_revision
-            )
+            revisions[peer.node] = max(revisions.get(peer.node, 0), item.access_revision)
             if self._has_newer_revision(peer) and now_s - received_s < 3 * _ANNOUNCEMENT_INTERVAL_S:
                 sources.append(peer)
                 # A missing revocation counts as a missing revision, while peer can supply it.

@@ -1,20 +1,18 @@
 """The sectors that a data directory's stored configuration assigns to its node."""
 
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
-from polefuse.config.site import Sector
-from polefuse.server.configuration.store import StoredConfiguration
-
-CONFIGURATION_FILE_NAME: Final = "configuration.json"
+from polefuse.config.site import Sector, Site
+from polefuse.server.configuration.files import CONFIGURATION_FILE_NAME, StoredConfiguration
 
 
 class NodeAssignment(NamedTuple):
     content: bytes  # of the configuration file
     sectors: list[Sector]  # with a current or a retiring replica on the node
-    site_bundle: str
+    site: Site
 
 
 def read_assignment(data_path: Path) -> NodeAssignment | None:
@@ -31,4 +29,4 @@ def read_assignment(data_path: Path) -> NodeAssignment | None:
         for sector in stored.configuration.site.sectors
         if any(replica.node == stored.node for replica in sector.replicas + sector.retiring)
     ]
-    return NodeAssignment(content, sectors, stored.configuration.site.bundle)
+    return NodeAssignment(content, sectors, stored.configuration.site)

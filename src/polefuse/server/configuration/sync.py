@@ -13,7 +13,7 @@ import msgspec
 
 from polefuse.config.configuration import derive_node_token
 from polefuse.config.node_proofs import NODE_PROOF_HEADER
-from polefuse.config.site import Node
+from polefuse.config.site import Node, describe_generation
 from polefuse.config.votes import is_quorum
 from polefuse.errors import InputError
 from polefuse.logs import log_warning
@@ -22,8 +22,7 @@ from polefuse.node_api.versions import describe_incompatibility
 from polefuse.server.api.node_endpoints import (
     ACCESS_REVISION_HEADER,
     CONFIGURATION_TAG_HEADER,
-    CONFIRMED_HEADER,
-    LOST_REVISION_HEADER,
+    GENERATION_HEADER,
     REVOCATIONS_RANK_HEADER,
     SERVING_HEADER,
     format_configuration_tag,
@@ -35,7 +34,6 @@ from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.worker_configuration import WorkerConfiguration
 
 _POLL_INTERVAL_S: Final = 3.0
-_LOST_REVISION_POLL_INTERVAL_S: Final = 0.25
 _NODES_PER_POLL: Final = 3
 _VOTE_POLL_INTERVAL_S: Final = 1.0
 # The supervisor does not answer while its disk stalls.
@@ -49,7 +47,7 @@ _SITE_CHECK_STAGGER_S: Final = 0.02  # between its requests, each of which may n
 _REQUEST_TIMEOUT: Final = aiohttp.ClientTimeout(total=30, sock_connect=1, sock_read=2)
 
 
-class Decision(msgspec.Struct, frozen=True, array_like=True):
+class ConfigurationVersion(msgspec.Struct, frozen=True, array_like=True):
     """Identifies a configuration that some node has used, and that is therefore decided."""
 
     site_revision: int
@@ -57,9 +55,9 @@ class Decision(msgspec.Struct, frozen=True, array_like=True):
     checksum: str
 
 
-def _parse_tag(tag: str) -> Decision:
+def _parse_tag(tag: str) -> ConfigurationVersion:
     site_revision, access_revision, checksum, *_ = tag.strip('"').split("-")
-    return Decision(int(site_revision), int(access_revision), checksum)
+    return ConfigurationVersion(int(site_revision), int(access_revision), checksum)
 
 
 class ConfigurationSynchronizer:
@@ -86,21 +84,13 @@ class ConfigurationSynchronizer:
         self._adoption: asyncio.Task[ChangeReply] | None = None
         self._proofs: dict[int, tuple[Credentials, str]] = {}  # by recipient
         self._access_revisions: dict[int, int] = {}  # by node ID, as last reported
-        self._lost_revisions: dict[int, int] = {}  # likewise
         self._revocations_ranks: dict[int, int] = {}  # likewise
         # By node ID, the monotonic time at which a poll last fetched an unadopted document.
         self._offer_times_s: dict[int, float] = {}
-        self._conflicting_ids: set[int] = set()  # of the nodes with another line of changes
-        self._decisions: set[Decision] = set()
-        self._served_tag: str | None = None  # of the latest peer that awaited no restore
+        self._conflicting_ids: set[int] = set()  # of the nodes on another branch
+        self._decisions: set[ConfigurationVersion] = set()
         # The latest one, with its configuration's checksum and its monotonic expiry time.
         self._site_check: tuple[asyncio.Task[bool], str, float] | None = None
-
-    @property
-    def has_serving_peer(self) -> bool:
-        """Whether a peer has this node's revisions, and awaits no restore."""
-        own = _parse_tag(format_configuration_tag(self._get_configuration()))
-        return self._served_tag is not None and _parse_tag(self._served_tag) == own
 
     def list_revocation_sources(self) -> list[int]:
         """Return the IDs of the nodes from which a recent poll fetched unadopted revocations."""
@@ -112,11 +102,11 @@ class ConfigurationSynchronizer:
             and self._revocations_ranks.get(node_id, 0) > own_rank
         ]
 
-    def record_decisions(self, decisions: Iterable[Decision]) -> None:
+    def record_decisions(self, decisions: Iterable[ConfigurationVersion]) -> None:
         """Remember decisions until this node has their revisions."""
         self._decisions.update(decisions)
 
-    def list_missed_decisions(self) -> list[Decision]:
+    def list_missed_decisions(self) -> list[ConfigurationVersion]:
         """Return the recorded decisions that are newer than this node's configuration."""
         configuration = self._get_configuration()
         self._decisions = {
@@ -181,6 +171,7 @@ class ConfigurationSynchronizer:
             served = _parse_tag(headers[CONFIGURATION_TAG_HEADER])
             return (
                 SERVING_HEADER in headers
+                and headers[GENERATION_HEADER] == site.generation
                 and headers[ACCESS_REVISION_HEADER].startswith(f"{site.compute_identity()}-")
                 and served.site_revision <= site.revision
                 and served.access_revision <= configuration.access.revision
@@ -192,13 +183,6 @@ class ConfigurationSynchronizer:
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
             await self.poll_nodes()
-
-    async def follow_lost_revisions(self) -> None:
-        """Notice at once when a restore gives up the revisions that this node waits for."""
-        while True:
-            await asyncio.sleep(_LOST_REVISION_POLL_INTERVAL_S)
-            nodes = [node for node in self._list_peers() if self._lost_revisions.get(node.id)]
-            await asyncio.gather(*(self._fetch_document(node, "/healthz", {}) for node in nodes))
 
     async def poll_nodes(self) -> None:
         """Ask several nodes and, if they fail, the rest. Return when one has answered."""
@@ -227,7 +211,7 @@ class ConfigurationSynchronizer:
     async def load_bundle(self, bundle_hash: str) -> bool:
         """Load a bundle from the disk or from another node, and return whether it was found."""
         bundles = self._bundles
-        await asyncio.to_thread(bundles.load_archive, bundle_hash, is_decided=True)
+        await asyncio.to_thread(bundles.load_archive, bundle_hash)
         for node in self._choose_nodes():
             if bundle_hash not in bundles:
                 _, content = await self._fetch_document(
@@ -281,24 +265,32 @@ class ConfigurationSynchronizer:
         # The resolver raises UnicodeError for some hosts, and the URL parser raises ValueError.
         with contextlib.suppress(Exception):
             async with self._open_response(node, path, headers) as response:
-                if not (problem := describe_incompatibility(response.headers)):
+                problem = describe_incompatibility(response.headers)
+                if not (problem := problem or self._describe_older_generation(response.headers)):
                     self._record_revision(node, response.headers)
                     return response.status, await response.read()
                 log_warning("peer_incompatible", peer=node.id, reason=problem)
         return HTTPStatus.SERVICE_UNAVAILABLE, b""
 
+    def _describe_older_generation(self, headers: Mapping[str, str]) -> str | None:
+        """Return a problem if headers are those of a node that a restore has left behind."""
+        site = self._get_configuration().site
+        generation = headers.get(GENERATION_HEADER, site.generation)
+        if generation == site.generation:
+            return None
+        if _parse_tag(headers[CONFIGURATION_TAG_HEADER]).site_revision > site.revision:
+            return None
+        return f"it is of {describe_generation(generation)}, which a restore has replaced"
+
     def _record_revision(self, node: Node, headers: Mapping[str, str]) -> None:
         identity, _, revision = headers.get(ACCESS_REVISION_HEADER, "").partition("-")
         if identity == str(self._get_configuration().site.compute_identity()):
-            self._lost_revisions[node.id] = int(headers.get(LOST_REVISION_HEADER, 0))
-            self._access_revisions[node.id] = max(int(revision), self._lost_revisions[node.id])
+            self._access_revisions[node.id] = int(revision)
             self._revocations_ranks[node.id] = int(headers.get(REVOCATIONS_RANK_HEADER, 0))
             if tag := headers.get(CONFIGURATION_TAG_HEADER):
                 self.record_decisions([_parse_tag(tag)])
             if SERVING_HEADER in headers:
                 self._context.served_access_revision.value = int(revision)
-            if CONFIRMED_HEADER in headers:
-                self._served_tag = tag
             self._publish_revision()
 
     def _publish_revision(self) -> None:
@@ -306,7 +298,7 @@ class ConfigurationSynchronizer:
         self._context.peer_access_revision.value = self.select_revision(revisions)
 
     def select_revision(self, revisions: Mapping[int, int]) -> int:
-        """Return the highest of revisions, by node ID. One on another line of changes needs two."""
+        """Return the highest of revisions, by node ID. One on another branch needs two."""
         trusted = [item for node, item in revisions.items() if node not in self._conflicting_ids]
         seconded = sorted(revisions.values())[:-1]
         return max(trusted + seconded, default=0)

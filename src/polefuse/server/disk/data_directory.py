@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 from typing import Final, NamedTuple
 
+from polefuse.config.files import replace_file
 from polefuse.durability import sync_directory
 from polefuse.errors import InputError
 from polefuse.storage.copy_detection import RESTORED_MARKER_NAME
@@ -16,6 +17,7 @@ from polefuse.storage.replica_directory import read_history_id
 from polefuse.storage.vote_log import VOTE_FILE_NAMES
 
 LOCK_FILE_NAME: Final = "lock"
+_BACKUP_TIME_FILE_NAME: Final = "last-backup"
 # The workers of a killed predecessor hold the lock until they have exited.
 _LOCK_TIMEOUT_S: Final = 3.0
 _LOCK_RETRY_INTERVAL_S: Final = 0.01
@@ -51,11 +53,16 @@ class DataDirectory:
             marker_path.unlink()
             sync_directory(self.path)
 
-    def quarantine_sector(self, sector: int) -> None:
-        """Move the directory of sector, if there is one, to where no replica or backup reads it."""
-        if (path := self.get_sector_path(sector)).exists():
-            path.rename(self.path / f"given-up-{path.name}-{time.time_ns()}")
-            sync_directory(self.path)
+    def read_backup_time(self) -> float:
+        """Return the Unix time at which the last complete backup began, or 0 without one."""
+        try:
+            return int((self.path / _BACKUP_TIME_FILE_NAME).read_bytes())
+        except (OSError, ValueError):
+            return 0
+
+    def write_backup_time(self, time_s: float) -> None:
+        """Record the start of a complete backup."""
+        replace_file(self.path / _BACKUP_TIME_FILE_NAME, f"{int(time_s)}\n")
 
     def list_sector_paths(self) -> list[Path]:
         """Return the existing directories of replicas."""

@@ -14,6 +14,7 @@ from polefuse.config.topology import SectorRoute
 from polefuse.errors import InputError
 from polefuse.logs import log_warning
 from polefuse.node_api.status import NodeStatus
+from polefuse.server.disk.generations import GENERATION_FILE_NAME
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.worker_configuration import WorkerConfiguration
 from polefuse.storage.history_files import find_file_frames
@@ -45,6 +46,7 @@ def delete_expired_files(path: Path, history_id: int, expiry_frame: int) -> int:
     names = filter(find_file_frames, replica.directory.list_files(""))
     for name in (*names, *VOTE_FILE_NAMES, IDENTITY_FILE_NAME):
         replica.directory.delete(name)
+    (path / GENERATION_FILE_NAME).unlink(missing_ok=True)
     with contextlib.suppress(OSError):  # Other files stay.
         path.rmdir()
     return next_frame
@@ -74,6 +76,8 @@ class DepartedReplicas:
                 log_warning("departed_replica_not_expired", error=error)
 
     async def _expire_replicas(self) -> None:
+        if self._get_configuration().status.is_volume_refused:
+            return
         paths = set(await asyncio.to_thread(self._data_directory.list_sector_paths))
         node_ids = {item.node for route in self._find_routes(paths) for item in route.replicas}
         nodes = [

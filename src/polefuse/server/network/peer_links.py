@@ -31,8 +31,8 @@ from polefuse.server.transport.blocks import BLOCK_HEADER
 from polefuse.server.transport.channel import Burst, Channel, ChannelOffer, SectorMessage
 from polefuse.server.transport.endpoint import Endpoint
 
-# Protocol version, node ID, worker, bulk flag; the first bytes from the connecting side.
-_GREETING: Final = struct.Struct("<HHH?")
+# Protocol version, node ID, worker, bulk flag, generation: the connecting side's first bytes.
+_GREETING: Final = struct.Struct("<HHH?Q")
 # Payload size, sector ID. An empty payload is a heartbeat.
 _HEADER: Final = struct.Struct("<II")
 _HEARTBEAT: Final = _HEADER.pack(0, 0)
@@ -90,10 +90,9 @@ class _Connection(asyncio.BufferedProtocol):
         self.write_stream: Callable[[bytes], None] = self._write_transport
         self.transport.set_write_buffer_limits(_MAX_QUEUED_BYTES)
         if self.key is not None:
-            local = self._links.local
-            self.transport.write(
-                _GREETING.pack(PEER_PROTOCOL_VERSION, local.node, local.worker, self.key.is_bulk)
-            )
+            local, generation = self._links.local, self._links.generation
+            fields = PEER_PROTOCOL_VERSION, local.node, local.worker, self.key.is_bulk, generation
+            self.transport.write(_GREETING.pack(*fields))
         self._links.add_connection(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -144,14 +143,20 @@ class _Connection(asyncio.BufferedProtocol):
             self._links.handle_messages([((self.key.node, self.key.worker), messages)])
 
     def _accept_greeting(self) -> None:
-        version, node, worker, is_bulk = _GREETING.unpack_from(self._unparsed)
+        version, node, worker, is_bulk, generation = _GREETING.unpack_from(self._unparsed)
         names = self.transport.get_extra_info("peercert").get("subjectAltName", ())
-        if version != PEER_PROTOCOL_VERSION or ("DNS", format_peer_name(node)) not in names:
+        if (
+            version != PEER_PROTOCOL_VERSION
+            or generation != self._links.generation
+            or ("DNS", format_peer_name(node)) not in names
+        ):
             log_warning(
                 "peer_rejected",
                 peer=node,
                 version=version,
                 expected_version=PEER_PROTOCOL_VERSION,
+                generation=f"{generation:016x}",
+                expected_generation=f"{self._links.generation:016x}",
                 certificate_names=names,
             )
             self.transport.abort()
@@ -196,7 +201,10 @@ class _Connection(asyncio.BufferedProtocol):
 
 
 class PeerLinks:
-    """All peer connections of the worker local. handle_messages must call flush_messages."""
+    """All peer connections of the worker local. handle_messages must call flush_messages.
+
+    Only the workers of the same generation of the site are accepted.
+    """
 
     def __init__(
         self,
@@ -204,8 +212,10 @@ class PeerLinks:
         tls: TlsContexts,
         handle_messages: MessageHandler,
         environment: NodeEnvironment,
+        generation: str = "",
     ) -> None:
         self.local = local
+        self.generation = int(generation or "0", 16)
         self.handle_messages = handle_messages
         # Without it, each read would allocate 256 KiB, which fragments the heap.
         self.receive_buffer = memoryview(bytearray(_RECEIVE_BUFFER_BYTES))

@@ -17,7 +17,11 @@ from enum import Enum
 from http import HTTPStatus
 from typing import Final, NamedTuple
 
-from polefuse.server.runtime.shared_document import SharedDocument, create_document
+from polefuse.server.runtime.shared_document import (
+    SharedDocument,
+    create_document,
+    create_memory_file,
+)
 from polefuse.server.runtime.worker_configuration import WorkerConfiguration
 
 _MAX_PACKET_BYTES: Final = 64
@@ -30,7 +34,7 @@ class RequestKind(Enum):
     CONFIGURATION = "configuration"  # decided; the supervisor saves and distributes it
     PROPOSAL = "proposal"
     DECISIONS = "decisions"  # the checksums of configurations that other nodes have used
-    RECOVERY = "recovery"  # no body; the site awaits no restore
+    RESTORE = "restore"  # the workers end without a reply unless the supervisor refuses it
     VOTE = "vote"  # no body; the reply has this node's vote
     PEER_VOTES = "peer votes"  # by node ID
 
@@ -101,7 +105,7 @@ class SupervisorChannel:
     ) -> None:
         self._replies.append(reply)
         try:
-            with os.fdopen(os.memfd_create("polefuse-request"), "wb") as file:
+            with os.fdopen(create_memory_file("polefuse-request"), "wb") as file:
                 file.writelines(chunks)
                 file.seek(0)
                 socket.send_fds(self._connection, [kind.value.encode()], [file.fileno()])

@@ -14,15 +14,19 @@ from polefuse.storage.file_system import LocalFileSystem
 from polefuse.storage.host_record import HostRecordFile
 
 
-def get_cache_directory() -> Path:
-    """Return the directory of the host records. Raise InputError if the user has none."""
+def get_host_directory() -> Path:
+    """Return the directory for the state that must outlive the data volume.
+
+    Raise InputError if the user has none.
+    """
+    # The unit files up to version 0.3.0 let a node write only to systemd's CACHE_DIRECTORY.
+    path = os.environ.get("POLEFUSE_HOST_DIRECTORY") or os.environ.get("CACHE_DIRECTORY")
     try:
-        # systemd sets this variable.
-        return Path(os.environ.get("CACHE_DIRECTORY") or platformdirs.user_cache_dir("polefuse"))
+        return Path(path or platformdirs.user_state_dir("polefuse"))
     except RuntimeError:
         raise InputError(
-            "the user has no home directory; set HOME or CACHE_DIRECTORY to a directory outside "
-            "the data volume"
+            "the user has no home directory; set HOME, or set POLEFUSE_HOST_DIRECTORY to a "
+            "directory outside the data volume"
         ) from None
 
 
@@ -40,9 +44,8 @@ class NodeEnvironment:
         """Return the files of one sector replica, blocking. Only its worker has the host record."""
         if not has_host_record:
             return LocalFileSystem(directory)
-        cache = get_cache_directory()
         name = hashlib.sha256(bytes(directory.absolute())).hexdigest()
-        return LocalFileSystem(directory, HostRecordFile(cache / "replicas" / name))
+        return LocalFileSystem(directory, HostRecordFile(get_host_directory() / "replicas" / name))
 
     def wrap_datagrams(self, node: int, send: Callable[[Burst], None]) -> Callable[[Burst], None]:
         """Return the function through which packets go to node, given that of the socket."""

@@ -44,3 +44,9 @@ class NodeContext:
     def __post_init__(self) -> None:
         memory = mmap.mmap(-1, self.node.workers * ctypes.sizeof(ctypes.c_int64))
         object.__setattr__(self, "announced_access_revisions", memoryview(memory).cast("q"))
+
+    def clear_peer_revisions(self) -> None:
+        """Forget the access revisions that peers have reported. No worker may be running."""
+        self.peer_access_revision.value = self.served_access_revision.value = 0
+        for index in range(self.node.workers):
+            self.announced_access_revisions[index] = 0

@@ -1,6 +1,7 @@
 """A node's parent process, which starts and restarts the workers and holds the configuration."""
 
 import contextlib
+import functools
 import gc
 import logging
 import math
@@ -23,14 +24,14 @@ import msgspec
 from polefuse import __version__
 from polefuse.bundles.store import BundleStore
 from polefuse.codec.bundle import load_bundle
-from polefuse.config.configuration import Configuration, SharedConfiguration
-from polefuse.config.site import Node
+from polefuse.config.configuration import Configuration, RestoreRequest, SharedConfiguration
+from polefuse.config.site import Node, describe_generation
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal, Vote
 from polefuse.errors import InputError
 from polefuse.logs import configure_logging, log_error, log_info
 from polefuse.native.calls import cache_result_types
-from polefuse.sector.warm_up import compile_kernels
+from polefuse.server.configuration.saver import BackgroundSaver
 from polefuse.server.configuration.store import ConfigurationStore
 from polefuse.server.disk.data_directory import DataDirectory
 from polefuse.server.disk.run_record import (
@@ -46,10 +47,10 @@ from polefuse.server.network.sockets import (
     bind_socket,
     get_listen_host,
 )
+from polefuse.server.runtime.compilation import load_node_kernels
 from polefuse.server.runtime.control import ChangeReply, RequestKind, WorkerChannel
 from polefuse.server.runtime.cores import pin_process, select_cores
-from polefuse.server.runtime.environment import NodeEnvironment, get_cache_directory
-from polefuse.server.runtime.network_warm_up import compile_network_kernels
+from polefuse.server.runtime.environment import NodeEnvironment, get_host_directory
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.worker import run_worker
 from polefuse.server.runtime.worker_configuration import (
@@ -69,8 +70,10 @@ _STOP_SIGNALS: Final = (signal.SIGINT, signal.SIGTERM)
 _UNVERIFIED_REASON: Final = (
     "its configuration.json is damaged; it waits for its peers or `site pull`"
 )
-_LOST_REVISIONS_REASON: Final = (
-    "its data directory lacks a revision that it has used; it waits for its peers or `site restore`"
+_REFUSED_VOLUME_REASON: Final = (
+    "its data directory is of {found}, but a restore has moved the site to {expected}. Stop the "
+    "node, move the directory's content elsewhere, and start the node; `polefuse import-volume` "
+    "can add its results later. If all nodes hold backups, run `polefuse site restore` instead"
 )
 
 
@@ -81,13 +84,15 @@ class _WorkerProcess:
 
 
 class _Supervisor:
-    """Runs without threads, because it forks the workers from its own warmed-up memory."""
+    """Forks the workers from its own warmed-up memory, and only while it has no other thread."""
 
     def __init__(
         self, context: NodeContext, store: ConfigurationStore, listeners: list[WorkerListeners]
     ) -> None:
         self._context = context
         self._store = store
+        self._saver = BackgroundSaver(store)
+        self._distributed_state = _get_distributed_state(store)
         self._worker_configurations = self._build_worker_configurations()
         self._listeners = listeners
         self._workers: dict[int, _WorkerProcess] = {}
@@ -101,10 +106,12 @@ class _Supervisor:
             while True:
                 self._context.data_directory.verify_lock()
                 for index, start_s in enumerate(self._next_start_s):
-                    if index not in self._workers and time.monotonic() >= start_s:
+                    is_due = index not in self._workers and time.monotonic() >= start_s
+                    if is_due and not self._saver.is_running:
                         self._start_worker(index)
                 if time.monotonic() >= self._next_check_s:
                     self._run_checks()
+                self._saver.start_save()
                 self._handle_requests()
         finally:
             end_ns = read_group_ns(self._context)
@@ -118,17 +125,21 @@ class _Supervisor:
     def _build_worker_configurations(self) -> list[WorkerConfiguration]:
         configuration, context = self._store.configuration, self._context
         credentials = context.installed_credentials.select_credentials(configuration.access)
-        has_lost_revisions = self._store.has_lost_revisions
-        reason = _LOST_REVISIONS_REASON if has_lost_revisions else ""
-        reason = reason if self._store.is_verified else _UNVERIFIED_REASON
+        reason = "" if self._store.is_verified else _UNVERIFIED_REASON
+        if self._store.is_volume_refused and not self._store.is_placeholder:
+            generation = configuration.site.generation
+            reason = _REFUSED_VOLUME_REASON.format(
+                found=describe_generation(min(self._store.volume.generations - {generation})),
+                expected=describe_generation(generation),
+            )
+            log_error("data_directory_refused", reason=reason)
         workers = build_worker_configurations(
-            configuration, context.node, credentials, self._store.revocations
+            configuration, context.node, credentials, self._store.revocations, self._store.volume
         )
         return [
             worker._replace(
                 outdated_reason=reason,
-                has_lost_revisions=has_lost_revisions,
-                lost_access_revision=self._store.get_lost_access_revision(),
+                host_problem=self._store.files.host_problem,
                 added_sector_ids=self._store.added_sector_ids,
                 is_placeholder=self._store.is_placeholder,
                 lacks_earlier_votes=self._store.get_vote().lacks_earlier_votes,
@@ -162,9 +173,9 @@ class _Supervisor:
         self._next_check_s = time.monotonic() + _CHECK_INTERVAL_S
         if time.monotonic() >= self._next_save_s:
             self._next_save_s = time.monotonic() + _SAVE_RETRY_INTERVAL_S
-            with contextlib.suppress(OSError):
-                self._store.save_configuration()
-        self._store.maintain_reserve()
+            self._saver.request_save()
+        if not self._saver.is_running:
+            self._store.maintain_reserve()
         self._context.status.publish_supervisor_usage()
         for index, worker in self._workers.items():
             worker.channel.flush_messages()
@@ -174,16 +185,21 @@ class _Supervisor:
 
     def _handle_requests(self) -> None:
         sockets = [worker.channel.socket for worker in self._workers.values()]
-        readable = wait(sockets, max(self._next_check_s - time.monotonic(), 0))
+        timeout_s = max(self._next_check_s - time.monotonic(), 0)
+        readable = wait([*sockets, self._saver.descriptor], timeout_s)
+        if self._saver.descriptor in readable:
+            self._saver.finish_save()
+            self._distribute_changes()
         for index, worker in list(self._workers.items()):
-            if worker.channel.socket not in readable:
+            if worker.channel.socket not in readable or index not in self._workers:
                 continue
             try:
                 kind, body = worker.channel.receive_request()
             except OSError:
                 self._remove_worker(index)
             else:
-                worker.channel.send_message(self._handle_request(kind, body))
+                reply = self._handle_request(kind, body)
+                self._saver.request_save(functools.partial(_send_reply, worker.channel, reply))
 
     def _remove_worker(self, index: int) -> None:
         worker = self._workers.pop(index)
@@ -193,40 +209,61 @@ class _Supervisor:
         log_error("worker_exited", worker=index, exit_code=worker.process.exitcode)
 
     def _handle_request(self, kind: RequestKind, body: bytes) -> ChangeReply:
+        """Apply a request in memory, and return the reply that is due once that is saved."""
         self._context.data_directory.verify_lock()
         store = self._store
-        previous = _get_distributed_state(store)
+        generation = store.configuration.site.generation
         try:
-            try:
-                if kind is RequestKind.PROPOSAL:
-                    vote = store.record_vote(msgspec.json.decode(body, type=Proposal))
-                    return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(vote))
-                if kind is RequestKind.VOTE:
-                    return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(store.get_vote()))
-                if kind is RequestKind.PEER_VOTES:
-                    store.recover_vote(msgspec.json.decode(body, type=dict[int, Vote]))
-                elif kind is RequestKind.DECISIONS:
-                    store.adopt_accepted_proposal(msgspec.json.decode(body, type=set[str]))
-                elif kind is RequestKind.RECOVERY:
-                    store.recover_lost_revisions()
-                else:
-                    offered = msgspec.json.decode(body, type=SharedConfiguration)
-                    store.adopt_shared_configuration(offered)
-            finally:
-                # A revocation takes effect before it is saved, since the disk may fail or stall.
-                if previous != _get_distributed_state(store):
-                    self._distribute_configuration(store.configuration)
-                store.save_configuration()
+            if kind is RequestKind.PROPOSAL:
+                vote = store.record_vote(msgspec.json.decode(body, type=Proposal))
+                return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(vote))
+            if kind is RequestKind.VOTE:
+                return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(store.get_vote()))
+            if kind is RequestKind.PEER_VOTES:
+                store.recover_vote(msgspec.json.decode(body, type=dict[int, Vote]))
+            elif kind is RequestKind.DECISIONS:
+                store.adopt_accepted_proposal(msgspec.json.decode(body, type=set[str]))
+            elif kind is RequestKind.RESTORE:
+                if store.adopt_restore(msgspec.json.decode(body, type=RestoreRequest)):
+                    self._change_generation(is_restore=True)
+                    generation = store.configuration.site.generation
+            else:
+                offered = msgspec.json.decode(body, type=SharedConfiguration)
+                store.adopt_shared_configuration(offered)
         except (msgspec.DecodeError, UnicodeError) as error:
             return ChangeReply(HTTPStatus.BAD_REQUEST, str(error))
         except InputError as error:
             return ChangeReply(HTTPStatus.CONFLICT, str(error))
         except OSError as error:
-            return ChangeReply(HTTPStatus.INSUFFICIENT_STORAGE, f"{kind.value} not saved: {error}")
+            return ChangeReply(HTTPStatus.INSUFFICIENT_STORAGE, f"{kind.value} failed: {error}")
+        finally:
+            if store.configuration.site.generation != generation:
+                self._change_generation(is_restore=False)
+            # A revocation takes effect before it is saved, since the disk may fail or stall.
+            self._distribute_changes()
         return ChangeReply(HTTPStatus.OK)
 
-    def _distribute_configuration(self, configuration: Configuration) -> None:
+    def _change_generation(self, is_restore: bool) -> None:
+        """End the workers, so that no replica or peer link outlives its generation."""
+        for worker in self._workers.values():
+            worker.process.kill()
+        for index in list(self._workers):
+            worker = self._workers.pop(index)
+            worker.channel.socket.close()
+            worker.process.join()
+            self._context.status.record_worker_exit(index, is_failure=False)
+        self._next_start_s = [-math.inf] * self._context.node.workers
+        self._context.clear_peer_revisions()
+        self._saver.finish_save()
+        self._store.enter_generation(is_restore)
+        log_info("generation_changed", generation=self._store.configuration.site.generation)
+
+    def _distribute_changes(self) -> None:
+        if (state := _get_distributed_state(self._store)) == self._distributed_state:
+            return
+        self._distributed_state, configuration = state, self._store.configuration
         if _get_fixed_settings(configuration, self._context.node) != self._fixed_settings:
+            self._saver.finish_save()
             self._store.save_configuration()
             raise SystemExit(
                 "error: the node started with the host, port, workers or bundle of an edited "
@@ -242,6 +279,12 @@ class _Supervisor:
         )
 
 
+def _send_reply(channel: WorkerChannel, reply: ChangeReply, error: OSError | None) -> None:
+    if error:
+        reply = ChangeReply(HTTPStatus.INSUFFICIENT_STORAGE, f"the request is not saved: {error}")
+    channel.send_message(reply)
+
+
 def _get_distributed_state(store: ConfigurationStore) -> tuple[object, ...]:
     """Return the values of store on which the workers' configurations depend."""
     lacks_earlier_votes = store.get_vote().lacks_earlier_votes
@@ -249,7 +292,8 @@ def _get_distributed_state(store: ConfigurationStore) -> tuple[object, ...]:
         store.configuration,
         store.revocations,
         store.is_verified,
-        store.has_lost_revisions,
+        store.volume,
+        store.files.host_problem,
         lacks_earlier_votes,
     )
 
@@ -282,7 +326,7 @@ def run_node(
         signal.signal(stop_signal, lambda *_: sys.exit(0))
     raise_descriptor_limit()
     cache_result_types()
-    cache_directory = get_cache_directory()
+    host_directory = get_host_directory()
     directory = SiteDirectory(site_directory)
     installed = Configuration(directory.load_site(), directory.load_access())
     installed_node = installed.site.get_node(node)
@@ -290,12 +334,14 @@ def run_node(
     installed_credentials = InstalledCredentials(directory, installed_node)
     locked_directory = DataDirectory(data_directory)
     locked_directory.acquire_lock()
-    store = ConfigurationStore(data_directory, installed_node.id, installed, cache_directory)
+    store = ConfigurationStore(data_directory, installed_node.id, installed, host_directory)
     locked_directory.distribute_restored_marker()  # The store has read it.
     configuration = store.configuration
     local_node = _select_node(configuration, installed_node)
     site_bundle = directory.resolve_bundle(configuration.site)
-    bundles = BundleStore(site_bundle, data_directory, site_directory, store.host_bundle_directory)
+    bundles = BundleStore(
+        site_bundle, data_directory, site_directory, store.files.host_bundle_directory
+    )
     context = NodeContext(
         node=local_node,
         listen_host=get_listen_host(local_node, listen_host),
@@ -315,8 +361,7 @@ def run_node(
         site_revision=configuration.site.revision,
         model=bundles.site_bundle.hash,
     )
-    compile_kernels(bundles.site_bundle, configuration.site.policy)
-    compile_network_kernels()
+    load_node_kernels(bundles.site_bundle, configuration.site.policy, _log_compilation)
     supervisor = _Supervisor(context, store, listeners)
     # Keeps the collector from visiting, and thereby copying, the pages shared with the workers.
     gc.freeze()
@@ -330,8 +375,12 @@ def prepare_node(site_directory: Path, node: str | int) -> None:
     directory = SiteDirectory(site_directory)
     site = directory.load_site()
     InstalledCredentials(directory, site.get_node(node)).select_credentials(directory.load_access())
-    compile_kernels(load_bundle(directory.resolve_bundle(site)), site.policy)
-    compile_network_kernels()
+    configure_logging(logging.StreamHandler(), node=site.get_node(node).name)
+    load_node_kernels(load_bundle(directory.resolve_bundle(site)), site.policy, _log_compilation)
+
+
+def _log_compilation(fraction: float) -> None:
+    log_info("compiling_kernels", percent=round(100 * fraction))
 
 
 def raise_descriptor_limit() -> None:

@@ -35,7 +35,8 @@ from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.configuration.gossip import GOSSIP_SECTOR, ConfigurationGossip
 from polefuse.server.configuration.sync import ConfigurationSynchronizer
 from polefuse.server.disk.departed_replicas import DepartedReplicas
-from polefuse.server.disk.run_record import start_run_recorder, update_group_time
+from polefuse.server.disk.generations import claim_sector_directory
+from polefuse.server.disk.run_record import read_group_ns, start_run_recorder, update_group_time
 from polefuse.server.history.jobs import ReplicaFiles, RequestJob, ServeJob
 from polefuse.server.history.process import HistoryProcess
 from polefuse.server.network.peer_identities import PeerIdentities
@@ -43,7 +44,7 @@ from polefuse.server.network.peer_links import PeerLinks
 from polefuse.server.network.pole_socket import PoleSocket
 from polefuse.server.network.sockets import WorkerListeners
 from polefuse.server.network.tls import TlsContexts
-from polefuse.server.runtime.control import ChangeReply, RequestKind, SupervisorChannel
+from polefuse.server.runtime.control import SupervisorChannel
 from polefuse.server.runtime.heap import collapse_huge_pages, release_free_pages, use_single_arena
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.scheduler import CHECK_INTERVAL_NS, Scheduler
@@ -80,7 +81,11 @@ class _Worker:
         self._reconfigured, self._keys_changed = asyncio.Event(), asyncio.Event()
         self._tls = TlsContexts(context.node, configuration.credentials)
         self._links = PeerLinks(
-            Replica(context.node.id, index), self._tls, self._handle_messages, context.environment
+            Replica(context.node.id, index),
+            self._tls,
+            self._handle_messages,
+            context.environment,
+            configuration.site.generation,
         )
         self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
         self._check_count = self._outdated_check_count = 0
@@ -94,8 +99,9 @@ class _Worker:
             history.pacer.get_fetched_bytes,
         )
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
-        self._recovery: asyncio.Task[ChangeReply] | None = None
-        self._authorizer = Authorizer(identities.verify_proof)
+        self._authorizer = Authorizer(
+            identities.verify_proof, lambda: read_group_ns(context) / SECOND_NS
+        )
         self._throttle = BackgroundThrottle(load, lambda: load.connection_share)
         self._read_throttle = BackgroundThrottle(load, lambda: load.read_share)
         self._results = ResultEndpoints(self._drivers, self._read_throttle)
@@ -140,7 +146,6 @@ class _Worker:
         tasks = [
             self._maintain_sectors(),
             self._maintain_pole_keys(),
-            self._synchronizer.follow_lost_revisions(),
             self._history.supervise_process(),
             self._context.status.follow_stored_histories(
                 lambda: self._node.configuration.site.revision
@@ -161,7 +166,7 @@ class _Worker:
     def _apply_configuration(self, configuration: WorkerConfiguration) -> None:
         self._supervisor_configuration, site = configuration, configuration.site
         self._is_outdated = self._outdated_check_count >= _MAX_OUTDATED_CHECKS and self._is_behind
-        if self._is_outdated:
+        if self._is_outdated and not configuration.status.is_volume_refused:
             reason = "another node has a newer access list, which this one has not adopted"
             configuration = configuration._replace(outdated_reason=reason)
         self._node.configuration = configuration
@@ -193,17 +198,6 @@ class _Worker:
         self._outdated_check_count = self._outdated_check_count + 1 if self._is_behind else 0
         if self._is_outdated != (self._outdated_check_count >= _MAX_OUTDATED_CHECKS):
             self._apply_configuration(self._supervisor_configuration)
-
-    def _check_lost_revisions(self) -> None:
-        """Have the supervisor recover lost revisions once the site continues without a restore."""
-        is_requested = self._recovery and not self._recovery.done()
-        if is_requested or not self._supervisor_configuration.has_lost_revisions:
-            return
-        if self._synchronizer.has_serving_peer or any(
-            driver.get_replication_status().is_confirmed for driver in self._drivers.values()
-        ):
-            request = self._supervisor.submit_request(RequestKind.RECOVERY, [])
-            self._recovery = asyncio.create_task(request)
 
     def _handle_messages(self, received: list[tuple[tuple[int, int], list[SectorMessage]]]) -> None:
         for (node, worker), messages in received:
@@ -310,6 +304,7 @@ class _Worker:
         try:
             file_system = await asyncio.to_thread(context.environment.open_file_system, path)
             context.data_directory.verify_lock()
+            await asyncio.to_thread(claim_sector_directory, path, site.generation)
             pole_socket = PoleSocket(context.listen_host, context.node.get_pole_port(sector.id))
         except (InputError, OSError) as error:
             log_warning("replica_not_started", sector=sector.id, error=error)
@@ -353,7 +348,7 @@ class _Worker:
         self._links.check_liveness()
         self._gossip.run_checks()
         self._check_access_revision()
-        self._check_lost_revisions()
+        self._authorizer.expire_tokens()
         self._check_count += 1
         if self._check_count % _CHECKS_PER_HEAP_TRIM == 0:
             release_free_pages()

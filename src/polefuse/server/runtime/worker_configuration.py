@@ -8,12 +8,13 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from polefuse.config.access import AccessList
+from polefuse.config.access import AccessList, list_removed_key_holders
 from polefuse.config.configuration import Configuration, SharedConfiguration
 from polefuse.config.revocations import Revocations
 from polefuse.config.site import Node, Replica, Site
 from polefuse.config.topology import SectorRoute, build_topology
 from polefuse.config.votes import compute_vote_weights
+from polefuse.node_api.status import ConfigurationStatus, VolumeStatus
 from polefuse.server.network.credentials import Credentials
 from polefuse.server.runtime.shared_document import SharedDocument, create_document
 
@@ -32,9 +33,9 @@ class WorkerConfiguration(NamedTuple):
     revocations_checksum: str = ""  # of the Revocations that restrict access
     revocations_rank: int = 0  # likewise
     outdated_reason: str = ""  # why access may lack revocations, so that it must not be used
-    has_lost_revisions: bool = False  # see ConfigurationStore
-    lost_access_revision: int = 0  # likewise
-    added_sector_ids: frozenset[int] = frozenset()  # likewise
+    status: ConfigurationStatus = ConfigurationStatus()
+    host_problem: str = ""  # why the host directory lacks the node's latest state
+    added_sector_ids: frozenset[int] = frozenset()  # see ConfigurationStore
     is_placeholder: bool = False  # likewise; no peer may take it for the site's configuration
     lacks_earlier_votes: bool = False  # see Vote
 
@@ -52,6 +53,7 @@ def build_worker_configurations(
     node: Node,
     credentials: Credentials,
     revocations: Revocations | None = None,
+    volume: VolumeStatus | None = None,
 ) -> list[WorkerConfiguration]:
     """Return the configuration of each of node's workers."""
     site = configuration.site
@@ -71,10 +73,17 @@ def build_worker_configurations(
     enforced_access = revocations.restrict_access(configuration.access)
     checksum = configuration.compute_checksum() if configuration.is_decided else ""
     weights = compute_vote_weights(site)
+    status = ConfigurationStatus(
+        site.generation,
+        volume or VolumeStatus(),
+        tuple(list_removed_key_holders(site, configuration.access)),
+        tuple(item.expires_at.timestamp() for item in enforced_access.tokens if item.expires_at),
+    )
+    runs_sectors = bool(checksum) and not status.is_volume_refused
 
     def select_sectors(worker: Replica) -> WorkerConfiguration:
         sectors = [item for item in site.sectors if worker in item.replicas + item.retiring]
-        own_site = replace(site, sectors=tuple(sectors) if checksum else ())
+        own_site = replace(site, sectors=tuple(sectors) if runs_sectors else ())
         access = _select_poles(
             enforced_access, {pole.id for item in sectors for pole in item.poles}
         )
@@ -89,6 +98,7 @@ def build_worker_configurations(
             weights,
             revocations.compute_checksum(),
             revocations.compute_rank(),
+            status=status,
         )
 
     return [select_sectors(Replica(node.id, worker)) for worker in range(node.workers)]

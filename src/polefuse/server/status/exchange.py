@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from polefuse import __version__
 from polefuse.config.site import Node
 from polefuse.node_api.status import (
+    ConfigurationStatus,
     CredentialStatus,
     DiskUsage,
     HostedSectorStatus,
@@ -40,6 +41,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     credentials: CredentialStatus
     worker: WorkerStatus
     sectors: list[HostedSectorStatus]
+    configuration: ConfigurationStatus
     time_s: float = msgspec.field(default_factory=time.monotonic)
 
 
@@ -51,6 +53,7 @@ class _SupervisorReport(msgspec.Struct, frozen=True):
     usage: ProcessUsage
     worker_restart_count: int
     disk: DiskUsage
+    last_backup_s: float
 
 
 _decode_worker_report = msgspec.msgpack.Decoder(WorkerReport).decode
@@ -96,12 +99,15 @@ class StatusExchange:
         with contextlib.suppress(OSError):
             total, _, free = shutil.disk_usage(self._data_directory)
             self._disk = DiskUsage(total, max(0, free - compute_headroom_bytes(total)))
-        report = _SupervisorReport(measure_usage(), self._worker_restart_count, self._disk)
+        last_backup_s = DataDirectory(self._data_directory).read_backup_time()
+        report = _SupervisorReport(
+            measure_usage(), self._worker_restart_count, self._disk, last_backup_s
+        )
         self._board.write_slot(self._node.workers, msgspec.msgpack.encode(report))
 
-    def record_worker_exit(self, index: int) -> None:
+    def record_worker_exit(self, index: int, is_failure: bool = True) -> None:
         """Withdraw the report of a worker that has exited. Called by the supervisor."""
-        self._worker_restart_count += 1
+        self._worker_restart_count += is_failure
         self._silent_checks.pop(index, None)
         self._board.write_slot(index, b"")
         self.publish_supervisor_usage()
@@ -175,4 +181,6 @@ class StatusExchange:
             workers=workers,
             sectors=sorted((item for r in reports for item in r.sectors), key=lambda item: item.id),
             stored_histories=self._stored_histories,
+            configuration=oldest.configuration,
+            last_backup_s=supervisor.last_backup_s,
         )

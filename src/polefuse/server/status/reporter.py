@@ -82,8 +82,10 @@ class StatusReporter:
         oldest_s = time.monotonic() - _FAILURE_REPORT_DURATION_S
         failures = (text for time_s, text in self._failures.values() if time_s > oldest_s)
         problems = self.configuration.outdated_reason, *self.sector_problems.values(), *failures
-        if self.configuration.lacks_earlier_votes and self._links.local.worker == 0:
-            problems = *problems, _UNKNOWN_VOTES_PROBLEM
+        if self._links.local.worker == 0:
+            problems = *problems, self.configuration.host_problem
+            if self.configuration.lacks_earlier_votes:
+                problems = *problems, _UNKNOWN_VOTES_PROBLEM
         return tuple(filter(None, problems))
 
     def _has_changes(self) -> bool:
@@ -133,8 +135,11 @@ class StatusReporter:
             fetched_history_bytes=self._get_fetched_bytes(),
             added_sector_ids=tuple(self.configuration.added_sector_ids.intersection(statuses)),
         )
+        summary = self.configuration.status
         self._exchange.publish_report(
-            WorkerReport(site.revision, access.revision, checksum, credentials, worker, sectors)
+            WorkerReport(
+                site.revision, access.revision, checksum, credentials, worker, sectors, summary
+            )
         )
 
     async def read_node_status(self) -> NodeStatus:

@@ -2,8 +2,9 @@
 
 import time
 
-from polefuse.admin.administrator import Administrator
+from polefuse.admin.connection import SiteConnection
 from polefuse.admin.rollout import upload_bundle
+from polefuse.admin.site_changes import change_site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import SECOND_NS
 from polefuse.simulation.sector_context import SectorContext
@@ -14,7 +15,7 @@ def apply_site_changes(context: SectorContext, directory: SiteDirectory) -> None
     for offset_ns, target, bundle_archive in context.history.changes:
         if (time_ns := context.start_ns + offset_ns) < context.end_ns:
             time.sleep(max(time_ns - time.time_ns(), 0) / SECOND_NS)
-            administrator = Administrator(directory, lambda _: None)
+            connection = SiteConnection(directory, lambda _: None)
             if bundle_archive:
-                upload_bundle(administrator, bundle_archive)
-            administrator.change_site(target)
+                upload_bundle(connection, bundle_archive)
+            change_site(connection, target)

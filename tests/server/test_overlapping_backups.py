@@ -4,15 +4,18 @@ import shutil
 
 import pytest
 
-from tests.support.process_cluster import find_free_port, read_events
-from tests.support.server import given_up_epochs
-from tests.support.server.given_up_epochs import write_intersection_table
+from tests.support.process_cluster import Cluster, find_free_port, read_events
 from tests.support.server.histories import NAMES
+from tests.support.server.intersection_tables import write_intersection_table
 from tests.support.server.lost_changes import create_copies, install_copies, replace_directory
 
-cluster = given_up_epochs.cluster
-
 pytestmark = pytest.mark.processes
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, 1, 1) as running:
+        yield running
 
 
 def install_overlapping_copies(cluster, monkeypatch, *change):
@@ -24,32 +27,32 @@ def install_overlapping_copies(cluster, monkeypatch, *change):
     for name, content in contents.items():
         (cluster.path / f"{name}-copy/configuration.json").write_bytes(content)
     replace_directory(cluster, "site", "site-early")
-    monkeypatch.setenv("CACHE_DIRECTORY", str(cluster.path / "new-cache"))
+    monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(cluster.path / "new-host"))
     install_copies(cluster, NAMES)
 
 
 def test_change_before_the_restore_hides_no_epoch(cluster, monkeypatch):
     install_overlapping_copies(cluster, monkeypatch, "remove-intersections", "id:1")
     cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}")
-    assert "given up" in cluster.run_command("site", "restore", "--yes").stderr
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     assert len(cluster.receive_results(cluster.get_urls()[0], 1, 10)) == 10
 
 
-def test_ids_of_a_given_up_intersection_are_not_reused(cluster, monkeypatch):
+def test_ids_of_an_abandoned_intersection_are_not_reused(cluster, monkeypatch):
     table = write_intersection_table(cluster, "Elm", 0.01)
     install_overlapping_copies(cluster, monkeypatch, "add-intersections", table)
     pole_count = len(cluster.directory.load_site().sectors[0].poles)
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     cluster.run_command("site", "add-intersections", write_intersection_table(cluster, "Oak", 0.02))
     added = cluster.site.get_intersection("Oak")
     assert (added.id, added.poles[0].id) == (3, pole_count + 2)
 
 
-def test_replay_passes_a_given_up_removal(cluster, monkeypatch):
+def test_replay_passes_an_abandoned_removal(cluster, monkeypatch):
     url = cluster.get_urls()[0]
     first_frame = min(cluster.receive_results(url, 1, 5))
     install_overlapping_copies(cluster, monkeypatch, "remove-intersections", "id:1")
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     last_frame = max(cluster.receive_results(url, 1, 5))
 
     def find_last_replayed_frame():
@@ -67,7 +70,7 @@ def test_copies_on_new_machines_replace_a_node_whose_address_is_gone(cluster, mo
     for name in NAMES:
         cluster.processes[name].terminate()
         cluster.processes.pop(name).wait()
-    monkeypatch.setenv("CACHE_DIRECTORY", str(cluster.path / "new-cache"))
+    monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(cluster.path / "new-host"))
     for name in NAMES[:2]:
         replace_directory(cluster, name, f"{name}-copy")
         cluster.start_node(name)
@@ -76,5 +79,5 @@ def test_copies_on_new_machines_replace_a_node_whose_address_is_gone(cluster, mo
     cluster.start_node("n3")
     cluster.wait_until_ready("/healthz")
     cluster.run_command("site", "replace-node", "n2", "n3", "--destroyed", expected_status=1)
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     assert len(cluster.receive_results(cluster.get_urls()[0], 0, 10)) == 10

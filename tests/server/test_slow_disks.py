@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support.known_issues import check_precondition, mark_known_issue
 from tests.support.process_cluster import Cluster
 from tests.support.server.key_accidents import add_token, fetch_token_statuses
 
@@ -38,16 +37,17 @@ def poll_slow_node(cluster):
 
 
 @pytest.mark.processes
-@mark_known_issue("the decided access list queues behind the votes that the command has skipped")
 def test_slow_disk_access_change_refuses_no_read(tmp_path):
     with SlowDiskCluster(tmp_path, 1, 1) as cluster, ThreadPoolExecutor(1) as executor:
         statuses = fetch_token_statuses(cluster, "n2", cluster.token)
-        check_precondition(statuses == {200}, "n2 serves the subscriber token")
+        assert statuses == {200}
         (tmp_path / "n2.slow").touch()
         command = executor.submit(add_token, cluster, "guest")
         while not command.done():
             statuses |= poll_slow_node(cluster)
-        check_precondition(not command.exception(), "`keys add-token` has succeeded")
+        assert fetch_token_statuses(cluster, "n2", command.result()) == {200}
         for _ in range(10 * FSYNC_DELAY_S):
             statuses |= poll_slow_node(cluster)
         assert 503 not in statuses
+        cluster.run_command("keys", "rotate-authority")
+        cluster.run_command("keys", "retire-authority")

@@ -1,14 +1,4 @@
-"""Shared helpers for the tests of given up epochs."""
-
-import pytest
-
-from tests.support.process_cluster import Cluster
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with Cluster(tmp_path, 1, 1) as cluster:
-        yield cluster
+"""Pole tables for `polefuse site add-intersections`."""
 
 
 def write_intersection_table(cluster, name, offset_deg):
@@ -21,3 +11,10 @@ def write_intersection_table(cluster, name, offset_deg):
     )
     path.write_text("sector,intersection,pole,latitude,longitude,heading_deg\n" + "".join(rows))
     return path
+
+
+def add_intersection(cluster, name, offset_deg):
+    """Add an intersection with two poles to the first sector, and return its ID."""
+    table = write_intersection_table(cluster, name, offset_deg)
+    cluster.run_command("site", "add-intersections", table)
+    return cluster.site.get_intersection(name).id

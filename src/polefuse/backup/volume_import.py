@@ -1,0 +1,184 @@
+"""Adds the results of a late volume or backup to a stopped node, for frames that read as lost.
+
+The node's peers then copy them. Nothing is deleted or replaced, and the volume is only read.
+"""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
+
+from polefuse.config.geography import measure_distance_m
+from polefuse.config.revisions import descends_from
+from polefuse.config.site import Intersection, Site
+from polefuse.errors import InputError
+from polefuse.results.rows import decode_results_and_hazards
+from polefuse.results.selection import select_intersections
+from polefuse.sector.settings import decode_settings
+from polefuse.server.configuration.files import CONFIGURATION_FILE_NAME
+from polefuse.server.configuration.node_assignment import NodeAssignment, read_assignment
+from polefuse.server.disk.data_directory import DataDirectory
+from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.requests import ManifestRecord
+from polefuse.storage.saved_replica import SavedReplica
+from polefuse.storage.values import LOST_OUTCOME, HistoryEntry
+
+# Results are relative to the centre, so an intersection with another one counts as different.
+_MAX_CENTRE_DISTANCE_M: Final = 1.0
+# An interrupted run loses at most this much of its work.
+_COMMIT_BYTES: Final = 16 << 20
+
+
+class SectorImport(NamedTuple):
+    """What an import has done for one sector."""
+
+    sector: int
+    imported_frame_count: int
+    lost_frame_count: int  # that remain
+    omitted_ids: list[int]  # of the intersections whose results were left out
+
+
+def import_volume(
+    volume_path: Path, data_path: Path, omits_unknown: bool = False
+) -> list[SectorImport]:
+    """Import each sector that both directories hold. It can be interrupted and repeated.
+
+    Without omits_unknown, a frame with an intersection that the site lacks raises InputError.
+    """
+    try:
+        volume, assignment = _load_assignment(volume_path), _load_assignment(data_path)
+        if volume_path.samefile(data_path):
+            raise InputError(f"--volume {volume_path} is the data directory itself")
+        if volume.site.compute_identity() != assignment.site.compute_identity():
+            raise InputError(f"{volume_path} belongs to another site, {volume.site.name!r}")
+        if data_path.stat().st_uid != os.geteuid():
+            raise InputError(f"run the command as {data_path.owner()}, who owns {data_path}")
+        source, target = DataDirectory(volume_path), DataDirectory(data_path)
+        if source.is_locked():
+            raise InputError(f"a process is using {volume_path}; stop it first")
+        target.acquire_lock()
+        return [
+            _SectorImporter(sector.id, volume.site, source, assignment.site, target).import_frames(
+                omits_unknown
+            )
+            for sector in assignment.sectors
+            if source.get_sector_path(sector.id).is_dir()
+        ]
+    except OSError as error:
+        raise InputError(f"{error.filename or data_path}: {error.strerror or error}") from None
+
+
+def _load_assignment(path: Path) -> NodeAssignment:
+    (path / CONFIGURATION_FILE_NAME).stat()  # Its error names the cause.
+    if (assignment := read_assignment(path)) is None:
+        raise InputError(
+            f"{path / CONFIGURATION_FILE_NAME} is unreadable or damaged, so nothing tells which "
+            "intersections the IDs in that directory name"
+        )
+    return assignment
+
+
+def _list_intersections(site: Site, sector_id: int, replica: SavedReplica) -> list[Intersection]:
+    """Return every version of the sector's intersections that site and replica still record."""
+    sectors = [sector for sector in site.sectors if sector.id == sector_id]
+    configurations = (epoch.configuration for epoch in replica.epochs)
+    sectors += [decode_settings(item).sector for item in configurations if item.payload]
+    return [item for sector in sectors for item in sector.intersections]
+
+
+class _SectorImporter:
+    def __init__(
+        self,
+        sector: int,
+        source_site: Site,
+        source: DataDirectory,
+        site: Site,
+        target: DataDirectory,
+    ) -> None:
+        self._sector = sector
+        self._source, self._target = (
+            SavedReplica(item.get_sector_path(sector)) for item in (source, target)
+        )
+        for replica in (self._source, self._target):
+            # Files of storage format 1 name no location.
+            if replica.location and replica.location[:2] != (site.compute_identity(), sector):
+                raise InputError(f"{replica.path} is misplaced: it holds {replica.location}")
+        if not self._target.epochs or self._target.vote_log.has_lost_batches:
+            raise InputError(
+                f"{self._target.path} is empty or damaged; start the node, and wait until "
+                "`polefuse status` shows a lag of 0"
+            )
+        source_items = _list_intersections(source_site, sector, self._source)
+        self._source_names = {item.id: item.name for item in source_items}
+        self._known_ids = {
+            item.id
+            for item in _list_intersections(site, sector, self._target)
+            for other in source_items
+            if other.id == item.id and measure_distance_m(item, other) <= _MAX_CENTRE_DISTANCE_M
+        }
+        # No checksum protects the first revision, so its file cannot vouch for its IDs.
+        if source_site.revision > 1 and descends_from(site, source_site):
+            sectors = (item for item in source_site.sectors if item.id == sector)
+            self._known_ids.update(*(item.used_intersection_ids for item in sectors))
+
+    def import_frames(self, omits_unknown: bool) -> SectorImport:
+        """Write the source's outcomes of the target's lost frames."""
+        target, offered = self._target, self._source.known
+        listed = FrameSet(target.manifest.lost_bounds)
+        # The manifest may predate the newest records, and so not list them as stored.
+        candidates = offered.subtract(target.known.subtract(listed))
+        candidates.remove_range(0, target.manifest.expiry_frame)
+        lost, imported, omitted_ids = FrameSet(), FrameSet(), set[int]()
+        for entry in target.iterate_entries(candidates):
+            if entry.outcome == LOST_OUTCOME:
+                lost.add_range(entry.start, entry.stop)
+            else:  # An interrupted run has written it.
+                listed.remove_range(entry.start, entry.stop)
+        for entries in self._read_batches(lost, omits_unknown, omitted_ids):
+            target.history.write_entries(entries)
+            for entry in entries:
+                imported.add_range(entry.start, entry.stop)
+        remaining = listed.subtract(imported)
+        if remaining.bounds != target.manifest.lost_bounds:  # Peers copy what it does not list.
+            target.vote_log.write_checkpoint(
+                [
+                    replace(item, lost_bounds=remaining.bounds)
+                    if isinstance(item, ManifestRecord)
+                    else item
+                    for item in target.records
+                ]
+            )
+        counts = imported.count_frames(), remaining.count_frames()
+        return SectorImport(self._sector, *counts, sorted(omitted_ids))
+
+    def _read_batches(
+        self, frames: FrameSet, omits_unknown: bool, omitted_ids: set[int]
+    ) -> Iterator[list[HistoryEntry]]:
+        entries, byte_count = [], 0
+        for entry in self._source.iterate_entries(frames):
+            if (outcome := entry.outcome) == LOST_OUTCOME:
+                continue
+            row_ids = decode_results_and_hazards(outcome)[0]["intersection"].tolist()
+            if unknown_ids := set(row_ids) - self._known_ids:
+                if not omits_unknown:
+                    raise InputError(self._describe_unknown_id(min(unknown_ids), entry.start))
+                omitted_ids |= unknown_ids
+                if len(unknown_ids) == len(row_ids):
+                    continue
+                outcome = select_intersections(outcome, self._known_ids)
+            entries.append(replace(entry, outcome=outcome))
+            if (byte_count := byte_count + len(outcome)) >= _COMMIT_BYTES:
+                yield entries
+                entries, byte_count = [], 0
+        yield entries
+
+    def _describe_unknown_id(self, intersection_id: int, frame: int) -> str:
+        name = self._source_names.get(intersection_id, "unknown")
+        return (
+            f"from frame {frame}, {self._source.path} has results of intersection "
+            f"id:{intersection_id} ({name!r}), but the site has no intersection with that ID and "
+            "centre. If that ID is still free, add the intersection again and repeat the command. "
+            "Otherwise pass --omit-unknown to import only the other intersections"
+        )

@@ -1,0 +1,149 @@
+"""A late volume adds the results of lost frames, and nothing else."""
+
+import json
+import re
+import shutil
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from polefuse.results.packing import pack_outcome
+from polefuse.results.rendering import render_results
+from polefuse.results.selection import select_intersections
+from polefuse.server.configuration.store import ConfigurationStore
+from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.saved_replica import SavedReplica
+from tests.support.outcomes import build_outcome
+from tests.support.process_cluster import wait_until
+from tests.support.server import lost_changes
+from tests.support.server.backup import read_files
+from tests.support.server.configuration_rounds import INITIAL
+from tests.support.server.histories import NAMES, restart_nodes
+from tests.support.server.intersection_tables import add_intersection
+from tests.support.server.lost_changes import create_copies, replace_machines, restore_site
+
+cluster = lost_changes.cluster
+
+
+def test_selected_intersections_render_as_before():
+    packed = pack_outcome(build_outcome(intersection_count=5))
+    expected = render_results(packed, 7)
+    assert any(json.loads(result)["objects"] for result in expected.values())
+    for kept_ids in ([*expected][::2], [*expected][1:], [*expected][3:4]):
+        selected = render_results(select_intersections(packed, kept_ids), 7)
+        assert selected == {key: expected[key] for key in kept_ids}
+
+
+def run_import(cluster, volume_name, *options, expected_status=0):
+    paths = ("--volume", cluster.path / volume_name, "--data", cluster.path / "n0")
+    return cluster.run_command("import-volume", *paths, *options, expected_status=expected_status)
+
+
+def fetch_answers(cluster, name, intersection, frames):
+    """Return the body of each result, or else the HTTP status."""
+    url = cluster.site.get_node(name).get_api_url()
+    paths = {frame: f"/v1/intersections/{intersection}/results/{frame}" for frame in frames}
+    answers = {frame: cluster.fetch(url, path) for frame, path in paths.items()}
+    return {frame: body if status == 200 else status for frame, (status, body) in answers.items()}
+
+
+def receive_saved_results(cluster, intersection):
+    """Return results that every node has written to its history files."""
+    results = cluster.receive_results(cluster.get_urls()[0], intersection, 10)
+    cluster.receive_results(cluster.get_urls()[0], intersection, 35)
+    return results
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("has_backups", [True, False])
+def test_import_adds_only_lost_frames_and_reaches_every_replica(cluster, monkeypatch, has_backups):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 5)
+    create_copies(cluster)
+    lost_results = receive_saved_results(cluster, 0)
+    if not has_backups:
+        for name in NAMES:
+            shutil.rmtree(cluster.path / f"{name}-copy")
+            (cluster.path / f"{name}-copy").mkdir()
+    replace_machines(cluster, monkeypatch)
+    restore_site(cluster, *["--without-data"] * (not has_backups))
+    assert set(fetch_answers(cluster, "n1", 0, lost_results).values()) == {410}
+    results |= lost_results | receive_saved_results(cluster, 0)
+    expected_files = read_files(cluster.path / "n2-volume")
+    assert "in use by another" in run_import(cluster, "n2-volume", expected_status=2).stderr
+    with restart_nodes(cluster, ["n0"]):
+        assert "imported 0 " not in run_import(cluster, "n2-volume").stdout
+        assert "imported 0 frames" in run_import(cluster, "n2-volume").stdout
+    assert read_files(cluster.path / "n2-volume") == expected_files
+    cluster.wait_until_ready()
+
+    def is_copied(name):
+        saved = SavedReplica(cluster.path / name / "sector-0")
+        entries = saved.iterate_entries(FrameSet((min(lost_results), max(lost_results) + 1)))
+        return sum(bool(entry.outcome) for entry in entries) == len(lost_results)
+
+    wait_until(lambda: all(map(is_copied, NAMES)))
+    cluster.kill_node("n0")
+    for name in NAMES[1:]:
+        wait_until(lambda name=name: fetch_answers(cluster, name, 0, results) == results)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("name", ["Elm", "Oak"])
+def test_import_gives_no_intersection_the_results_of_another(cluster, monkeypatch, name):
+    create_copies(cluster)
+    reused_id = add_intersection(cluster, "Elm", 0.01)
+    elm_results = receive_saved_results(cluster, reused_id)
+    results = fetch_answers(cluster, "n0", 0, elm_results)
+    replace_machines(cluster, monkeypatch)
+    restore_site(cluster)
+    with restart_nodes(cluster, ["n0"]):
+        assert "id:2 ('Elm')" in run_import(cluster, "n0-volume", expected_status=2).stderr
+    cluster.wait_until_ready()
+    assert add_intersection(cluster, name, 0.01 if name == "Elm" else 0.02) == reused_id
+    with restart_nodes(cluster, ["n0"]):
+        run_import(cluster, "n0-volume", expected_status=0 if name == "Elm" else 2)
+        output = run_import(cluster, "n0-volume", "--omit-unknown").stdout
+        assert ("without intersections [2]" in output) == (name == "Oak")
+    expected = elm_results if name == "Elm" else dict.fromkeys(elm_results, 404)
+    for node in NAMES:
+        wait_until(lambda node=node: fetch_answers(cluster, node, 0, results) == results)
+        assert fetch_answers(cluster, node, reused_id, elm_results) == expected
+
+
+@pytest.mark.processes
+def test_import_refuses_what_it_cannot_identify(cluster, tmp_path):
+    create_copies(cluster)
+    cluster.kill_node("n0")
+    (tmp_path / "other").mkdir()
+    other = replace(INITIAL, site=replace(INITIAL.site, id="other"))
+    ConfigurationStore(tmp_path / "other", 0, other, tmp_path / "other-host")
+    (tmp_path / "n1-copy/configuration.json").write_text("{")
+    shutil.rmtree(tmp_path / "n2-copy/sector-0")
+    for name, expected in (
+        ("absent", "No such file"),
+        ("n0", "the data directory itself"),
+        ("n1", "a process is using"),
+        ("other", "belongs to another site"),
+        ("n1-copy", "unreadable or damaged"),
+        ("n2-copy", "holds none of the sectors"),
+    ):
+        assert expected in run_import(cluster, name, expected_status=2).stderr
+
+
+@pytest.mark.processes
+def test_node_exports_the_time_of_its_last_complete_backup(cluster):
+    def fetch_backup_time():
+        metrics = cluster.fetch(cluster.site.get_node("n0").get_api_url(), "/metrics")[1].decode()
+        return float(re.search(r"^polefuse_last_backup_timestamp_seconds (.*)", metrics, re.M)[1])
+
+    cluster.receive_results(cluster.get_urls()[0], 0, 30)
+    data_options = ("backup", "--data", cluster.path / "n0", "--output")
+    cluster.run_command(*data_options, cluster.directory.path, expected_status=2)
+    assert fetch_backup_time() == 0
+    start_s = int(time.time())
+    cluster.run_command(*data_options, cluster.path / "backup")
+    assert start_s <= wait_until(fetch_backup_time) <= time.time()
+    restore_site(cluster)
+    refusal = cluster.run_command(*data_options, cluster.path / "backup", expected_status=2)
+    assert "choose a new --output" in refusal.stderr
