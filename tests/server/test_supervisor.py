@@ -16,6 +16,7 @@ from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal
 from polefuse.server.runtime.control import ChangeReply, WorkerChannel
 from tests.support.process_cluster import Cluster, wait_until
+from tests.support.server.histories import is_listening
 
 # Runs `polefuse`. While a file with one of two names is in the data directory, writes of the
 # configuration fail or stall.
@@ -139,6 +140,7 @@ def test_edited_worker_count_has_no_effect(cluster, tmp_path, monkeypatch):
     edited.save_site(replace(cluster.site, nodes=nodes, bundle="dense"))
     for is_disk_empty in (False, True):
         cluster.kill_node("n2")
+        wait_until(lambda: not is_listening(cluster, "n2"))  # Its workers exit a moment later.
         if is_disk_empty:
             (cluster.path / "n2/configuration.json").unlink()
             monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "new-host"))
