@@ -11,7 +11,7 @@ TIER = all
 PARALLEL = --jobs --keep-going --no-print-directory
 # The BLAS threads of concurrent test workers would spin while they wait for each other.
 PYTEST = env OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -q --dist loadgroup --no-loadscope-reorder
-TIER_PYTEST = $(PYTEST) --tier $(TIER) --record-durations runs/durations.json
+TIER_PYTEST = $(PYTEST) --tier=$(TIER) --record-durations=runs/durations.json
 # The cluster tests have deadlines and mostly wait, so all other work runs at the lowest priority.
 NICE = nice -n 19
 

@@ -1,7 +1,7 @@
 """The selection of the tests that `make test` runs."""
 
 import json
-import re
+import os
 import subprocess
 import sys
 
@@ -41,15 +41,22 @@ def test_directory_contributes_only_its_fastest_test_of_a_cluster_or_a_slow_fixt
     assert len(select_names(["first", "second"], recorded_s, uses_shared_fixture=True)) == 1
 
 
-def test_tiers_run_each_test_once_and_record_it(tmp_path):
-    def run_tier(tier):
-        options = [f"--tier={tier}", f"--record-durations={tmp_path / 'durations.json'}"]
-        command = [sys.executable, "-m", "pytest", "-v", *options, "tests/config/test_zones.py"]
-        completed = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
-        return re.findall(r"^(tests/.+) PASSED", completed.stdout, re.MULTILINE)
+def run_pytest(*arguments):
+    command = [sys.executable, "-m", "pytest", "-q", *arguments]
+    environment = os.environ | {"PYTEST_ADDOPTS": ""}
+    return subprocess.check_output(command, cwd=ROOT, env=environment, text=True).splitlines()
 
-    (tmp_path / "durations.json").write_text('{"tests/test_deleted.py": {"test_deleted": 1}}')
-    all_tests = run_tier("all")
-    assert sorted(run_tier("quick") + run_tier("slow")) == sorted(all_tests) != []
-    recorded = json.loads((tmp_path / "durations.json").read_text())
-    assert list(recorded) == ["tests/config/test_zones.py"]
+
+def test_each_test_is_in_exactly_one_tier():
+    def list_tests(tier):
+        lines = run_pytest("--collect-only", f"--tier={tier}", "tests/config")
+        return [line for line in lines if "::" in line]
+
+    assert sorted(list_tests("quick") + list_tests("slow")) == sorted(list_tests("all"))
+
+
+def test_recording_adds_the_tests_that_ran_and_drops_deleted_ones(tmp_path):
+    path = tmp_path / "durations.json"
+    path.write_text('{"tests/test_deleted.py": {"test_deleted": 1}}')
+    run_pytest(f"--record-durations={path}", "tests/test_durability.py")
+    assert list(json.loads(path.read_text())) == ["tests/test_durability.py"]
