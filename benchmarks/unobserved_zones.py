@@ -1,4 +1,4 @@
-"""Measures, on the virtual clock, the share of NTCIP zones on constant call with poles cut off.
+"""Measures, in the field world, the share of NTCIP zones on constant call with poles cut off.
 
 Each intersection has a zone on both approach lanes of each leg, 12 m from the stop line, and one on
 each corner. The coverage maps have --learning-s to learn before the cut. The table also gives the
@@ -16,6 +16,7 @@ import numpy as np
 from polefuse.adapters.detectors import ControllerSettings, DetectorBank, Zone
 from polefuse.constants import FRAME_PERIOD_S, FRAMES_PER_SECOND, SCORED_RADIUS_M
 from polefuse.evaluation.reading import open_directory
+from polefuse.results.coverage import ImpairmentReason
 from polefuse.results.schema import Result, UnobservedArea
 from polefuse.simulation.preparation import load_inputs
 from polefuse.simulation.progress import ProgressDisplay
@@ -24,6 +25,7 @@ from polefuse.simulation.virtual.runner import VirtualRun
 from polefuse.simulation.world.traffic.roads import LANE_WIDTH_M, PAVEMENT_RANGE_M, STOP_LINE_M
 
 PATTERNS = ("none", "one_per_intersection", "random")
+REASONS = (*(item.name.lower() for item in ImpairmentReason), "no pole")
 SETTLING_S, MEASURED_S = 8, 20
 ZONE_LENGTH_M = 12
 MATCH_DISTANCE_M = 2
@@ -54,7 +56,7 @@ def play_scenario(arguments: argparse.Namespace, pattern: str, output_directory:
             "seed": arguments.seed,
             "duration_s": arguments.learning_s + SETTLING_S + MEASURED_S,
             "site": {"intersections": 25, "budget_mbit_s": arguments.budget_mbit_s},
-            "sensors": {"profile": arguments.profile},
+            "sensors": {"profile": "field", "camera_field_deg": arguments.camera_field_deg},
             "events": [] if pattern == "none" else [cut],
         }
     )
@@ -103,6 +105,7 @@ def count_zones(output_directory: Path) -> Counter:
             )
             for row in incomplete[key]:
                 area = UnobservedArea(row["vehicle_area_m"], row["pedestrian_area_m"])
+                counts.update(set(row["impairment_reasons"]) or ["no pole"])
             status = deliveries[key][0]["status"]
             result = Result(*key, 100 * frame, status, None, 0, [], [], [], "", None, [], area)
             bank.add_result(result, time_s, time_s)
@@ -121,7 +124,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--budget-mbit-s", type=float, default=20)
-    parser.add_argument("--profile", default="field")
+    parser.add_argument("--camera-field-deg", type=float, default=360)
     parser.add_argument("--learning-s", type=float, default=120)
     parser.add_argument("--patterns", nargs="+", choices=PATTERNS, default=PATTERNS)
     arguments = parser.parse_args()
@@ -132,14 +135,16 @@ def main() -> None:
         "Missed where observed": ("missed observed", "observed"),
         "Missed where unobserved": ("missed unobserved", "unobserved"),
     }
-    print("| Cut |", " | ".join(ratios), "| Rectangles per incomplete result |")
+    print("| Cut |", " | ".join(ratios), "| Rectangles per incomplete result | Reasons |")
     for pattern in arguments.patterns:
         with tempfile.TemporaryDirectory() as directory:
             play_scenario(arguments, pattern, Path(directory))
             counts = count_zones(Path(directory))
         shares = [f"{counts[part] / max(counts[whole], 1):.1%}" for part, whole in ratios.values()]
         rectangle_count = counts["rectangles"] / max(counts["incomplete"], 1)
-        print(f"| {pattern} |", " | ".join(shares), f"| {rectangle_count:.0f} |", flush=True)
+        reasons = ", ".join(f"{name} {counts[name]}" for name in REASONS if counts[name])
+        cells = [pattern, *shares, f"{rectangle_count:.0f}", reasons]
+        print("|", " | ".join(cells), "|", flush=True)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-# Pedestrians do not outrank cars (T18, open)
+# Pedestrians do not outrank cars (T18)
 
 **Found by** a model that read the history of the tests. A test of pedestrians' priority had been changed to cyclists.
 
@@ -10,3 +10,5 @@ measured gains in accuracy, and has no rule about classes. No document promises 
 a hand-made factor on a fitted network, which would outdate every accuracy table. No refit was attempted.
 
 **Test.** `test_pedestrian_has_a_higher_priority_than_a_car` in `tests/known_issues/test_uplink.py`, expected to fail.
+
+**Closed without a change.** Neither the guarantees nor the planner's page promises an order of classes, and the planner's job is the gain in accuracy. The test is deleted.

@@ -26,3 +26,22 @@ At 5 Hz, calibration moved the healthy pole by one row of cars, which this rule 
 `tests/known_issues/test_small_grants.py` shows all three.
 
 **Test.** `test_waiting_cars_are_published_or_flagged_with_8_tokens_for_49_objects` in `tests/pole/test_small_grants.py`.
+
+## Moving cars
+
+With 8 tokens a frame for 30 objects, 48 of 219 results lacked a moving car without the flag. The table counts such results, and after the slash
+the results that are flagged but lack nobody.
+
+| Rule | One pole, 8 tokens | One pole, 16 tokens | Four poles, a dozen tokens, steady traffic |
+|---|--:|--:|--:|
+| Before | 48 / 7 | 17 / 0 | 4 / 0 |
+| The pole reports an unsent object that is 1.5 m from its last token's prediction | 3 / 35 | not run | 0 / 246 |
+| A quarter of a pole's objects are unsent and uncertain by over 1 m | 0 / 35 | 0 / 233 | 4 / 0 |
+| The same, only while its summary shows a full grant (chosen) | 0 / 35 | 17 / 0 | 4 / 0 |
+
+A pole cannot know that another one feeds the slot, and no threshold on the hint's level separated the first and the last case. Nor did the largest
+variance of one object: it was at least 1.3 m (RMS) in the wrong results, and 1.2 m in the median right one. The thresholds of the chosen rule were set on these scenes.
+The 17 results with 16 tokens are as frequent as with 12, so the budget does not seem to cause them.
+
+With four poles and a dozen tokens, cars that start from a queue are still over 2 m off in 14 of 250 results, at variances that right results have too.
+The needless flags at 0.010 Mbit/s stay: 48 of those 218 flagged results do lack a road user, and a pole cannot tell which. It is now named as `truncated`.

@@ -51,3 +51,24 @@ renderer would have to be maintained for as long as such results exist. Instead 
 value, "absent", which the decoder fills in for a column that the stored version lacks, and whose text
 is empty. A constant column takes no bits per row. The binary stream could not stay at version 1,
 because its parser rejects any record that is longer than its counts imply.
+
+## Format 4: saying what a result does not know
+
+It adds the impaired poles, the unobserved area, `duplicate_of`, `alternative_class` and lengths over 25.5 m.
+
+| Form of the area | Verdict |
+|---|---|
+| A bitmap of 2 m cells | 220 bytes per kind of user at 42 m and 5 KB at 200 m, and every client needs a decoder. Not built. |
+| Polar bins around each pole | Small, but a client would need the poles' poses, and a union of wedges is hard to test. Not built. |
+| Rectangles in whole metres | Chosen. A zone test is four comparisons, and neither the cell size nor the range is part of the format. |
+
+A result in the standard world takes 335 bytes without a fault, and 493 with one pole cut off. The new column headers
+add about 26 bytes to a sector's outcome.
+
+The first version had one area for all road users. It could not describe a radar that covers a crosswalk for cars only:
+either pedestrians are hidden, or working lanes call constantly. Each rectangle therefore names its users.
+
+New columns go at the end of their rows, so a `rows.v2` record is a prefix of each row, and that stream is still served.
+Abstains have no new field, so their JSON is the same in every format. `duplicate_of` is stored as an index into the
+same result, so it cannot name an unlisted object. Both object fields are left out of the JSON when empty, which saves
+45 of about 245 bytes per object.

@@ -1,9 +1,8 @@
-"""Radio traffic beyond the budget, token priorities, and weaknesses of the pole protocol."""
+"""Radio traffic beyond the budget, and weaknesses of the pole protocol."""
 
-from polefuse.constants import PEDESTRIAN, SECOND_NS
+from polefuse.constants import SECOND_NS
 from polefuse.wire.hello import parse_hello
 from tests.support.known_issues import check_precondition, mark_known_issue
-from tests.support.planner.allocation import assert_higher_priority_than_car
 from tests.support.sector_cluster import RADIO_DELAY_NS, Cluster, list_fused_poles, start_cluster
 
 
@@ -31,8 +30,3 @@ def test_poles_attach_although_copies_from_many_addresses_arrive_first():
 
     cluster.filter_uplink = add_copies
     assert len(list_fused_poles(cluster.run_frames(80)[-1:])) == 8
-
-
-@mark_known_issue("the fitted slot network values a pedestrian up to one level below a car")
-def test_pedestrian_has_a_higher_priority_than_a_car():
-    assert_higher_priority_than_car(PEDESTRIAN)

@@ -1,7 +1,9 @@
-"""Finds the standing objects that a pole keeps detecting, and that the result lacks.
+"""Finds the poles whose grants are too small for the objects that they keep detecting.
 
 Under small grants, an object's tokens can be too rare to confirm a slot. Each then starts a slot
-that ends again, so the evidence for the object is kept here, by pole and token index.
+that ends again, so the evidence for the object is kept here, by pole and token index. A standing
+object that the result lacks is an omission. A moving one cannot be located without its tokens, so
+for those the sign is that many of the pole's objects have become uncertain at once.
 """
 
 from typing import Final
@@ -10,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.codec.bundle import ModelBundle
-from polefuse.codec.measurements import XX
+from polefuse.codec.measurements import XX, YY
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import SCORED_RADIUS_M, TOKENS_PER_POLE
 from polefuse.fusion.interface import NO_SLOT, Coverage, FusedFrame
@@ -28,6 +30,15 @@ _MAX_GAP_FRAMES: Final = 60  # between two reports of one candidate
 _MATCH_DISTANCE_M: Final = 2.0
 _MIN_PUBLISHED_SCORE: Final = 0.5
 _NO_OBJECT: Final = -1
+# A pole is starved while this share and number of its objects have an unsent token and over this
+# variance, summed over both axes. The errors that begin then last for _STARVATION_FRAMES.
+_STARVED_SHARE: Final = 0.25
+_MIN_STARVED_COUNT: Final = 4
+_STARVED_VARIANCE_M2: Final = 1.0
+_STARVATION_FRAMES: Final = 30
+# Its summary must also say that the grant would probably not have held a new object.
+_MAX_NEW_CANDIDATE_PROBABILITY: Final = 0.25
+_RECENT_FRAMES: Final = 5  # within which a slow camera repeats its reports
 
 _CANDIDATE: Final = np.dtype(
     [
@@ -82,9 +93,30 @@ def _match_object(candidate: Record, objects: ObjectTable, intersection_row: int
     return is_published
 
 
+@internal_kernel
+def _is_starved(
+    candidates: Records, frame: int, objects: ObjectTable, intersection_row: int
+) -> bool:
+    """Return whether too many of one pole's candidates are uncertain for lack of their tokens."""
+    start, end = objects.offsets[intersection_row], objects.offsets[intersection_row + 1]
+    reported_count = starved_count = 0
+    for candidate in candidates:
+        is_recent = candidate["is_present"] and frame - candidate["report_frame"] <= _RECENT_FRAMES
+        if is_recent and abs(candidate["position_m"]) < SCORED_RADIUS_M - _MATCH_DISTANCE_M:
+            reported_count += 1
+            for row in range(
+                start, end if candidate["report_frame"] > candidate["token_frame"] else 0
+            ):
+                if objects.object_ids[row] == candidate["object_id"]:
+                    covariance_m2 = objects.position_covariance_m2[row]
+                    starved_count += covariance_m2[XX] + covariance_m2[YY] > _STARVED_VARIANCE_M2
+    return starved_count >= max(_STARVED_SHARE * reported_count, _MIN_STARVED_COUNT)
+
+
 @kernel
 def _find_omissions(
     candidates: Records,
+    starved_until_frames: NDArray[np.int64],
     frame: int,
     coverage: Coverage,
     pole_weights: NDArray[np.float32],
@@ -103,6 +135,10 @@ def _find_omissions(
             is_reported = candidate["is_present"] and has_stood and age <= _REPORT_FRAMES
             if is_reported and abs(candidate["position_m"]) < SCORED_RADIUS_M - _MATCH_DISTANCE_M:
                 has_omission[pole] |= not _match_object(candidate, objects, row)
+        is_grant_full = 0 < coverage.new_candidates[pole] < _MAX_NEW_CANDIDATE_PROBABILITY
+        if is_grant_full and _is_starved(candidates[pole], frame, objects, row):
+            starved_until_frames[pole] = frame + _STARVATION_FRAMES
+        has_omission[pole] |= frame < starved_until_frames[pole]
     return has_omission
 
 
@@ -113,11 +149,12 @@ class OmissionMonitor:
         self._bundle, self._fusion, self._rows = bundle, fusion, layout.pole_intersection_rows
         self._centres_m = layout.intersection_xy_m[self._rows] @ np.array([1, 1j])
         self._candidates = np.zeros((layout.pole_count, TOKENS_PER_POLE), _CANDIDATE)
+        self._starved_until_frames = np.zeros(layout.pole_count, np.int64)
 
     def find_omissions(
         self, batch: FrameBatch, coverage: Coverage, fused: FusedFrame
     ) -> NDArray[np.bool_]:
-        """Record batch, and return by pole whether its result lacks one of its candidates."""
+        """Record batch, and return by pole whether its result may lack one of its candidates."""
         fusion, measurements, poles = self._fusion, batch.measurements, batch.pole_rows
         if not self._bundle.sensor_parameters:
             # A likely feature token can be clutter, which fusion rightly omits.
@@ -133,4 +170,6 @@ class OmissionMonitor:
         tokens = poles, batch.token_indices, positions_m, object_ids, is_likely
         _record_tokens(self._candidates, batch.frame, *tokens)
         reports = batch.frame, coverage, fusion.pole_weights, self._rows
-        return _find_omissions(self._candidates, *reports, fused.objects)
+        return _find_omissions(
+            self._candidates, self._starved_until_frames, *reports, fused.objects
+        )

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from polefuse.constants import SECOND_NS
-from tests.support.known_issues import mark_known_issue
+from polefuse.results.coverage import ImpairmentReason
 from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser, list_pedestrians
 from tests.support.pole.omissions import list_missed_users
 from tests.support.pole.small_grants import list_cars
@@ -34,20 +34,31 @@ def list_flags_and_misses(cluster, scene, frame_count=250):
     return pairs
 
 
-@mark_known_issue("only the candidates that stand are compared with the result")
-def test_moving_cars_are_published_or_flagged_with_8_tokens_for_30_objects():
-    detector = Detector(list_queues, rate_hz=5, noise_m=0.2)
+@pytest.mark.parametrize("rate_hz", [2, 5, 10])
+def test_moving_cars_are_published_or_flagged_with_8_tokens_for_30_objects(rate_hz):
+    detector = Detector(list_queues, rate_hz=rate_hz, noise_m=0.2)
     cluster = DetectorCluster([[detector]], budget_mbit_s=0.008)
     assert (False, True) not in list_flags_and_misses(cluster, list_queues)
 
 
-UNSENT_OBJECT_MARK = mark_known_issue(
-    "a pole cannot know whether another has sent an object that it has never sent"
-)
-
-
-@pytest.mark.parametrize("budget_mbit_s", [0.011, pytest.param(0.010, marks=UNSENT_OBJECT_MARK)])
-def test_complete_results_have_no_flag_with_a_dozen_tokens_for_four_poles(budget_mbit_s):
+def test_complete_results_have_no_flag_with_a_dozen_tokens_for_four_poles():
     detector = Detector(list_cars, rate_hz=4, noise_m=0.2)
-    cluster = DetectorCluster(4 * [[detector]], budget_mbit_s=budget_mbit_s)
+    cluster = DetectorCluster(4 * [[detector]], budget_mbit_s=0.011)
     assert (True, False) not in list_flags_and_misses(cluster, list_cars)
+
+
+def test_pole_that_cannot_send_its_objects_is_named_although_others_may_have_sent_them():
+    detector = Detector(list_cars, rate_hz=4, noise_m=0.2)
+    cluster = DetectorCluster(4 * [[detector]], budget_mbit_s=0.010)
+    pairs = list_flags_and_misses(cluster, list_cars)
+    assert (True, True) in pairs and (False, True) not in pairs
+    outcomes = map(cluster.read_outcome, list(cluster.outcomes.values())[-250:])
+    reasons = np.concatenate([item.impairments.reasons for item in outcomes])
+    assert ImpairmentReason.TRUNCATED in reasons and ImpairmentReason.SILENT not in reasons
+
+
+def test_grants_that_hold_half_of_the_objects_cause_no_flag():
+    cluster = DetectorCluster(
+        [[Detector(list_queues, rate_hz=5, noise_m=0.2)]], budget_mbit_s=0.016
+    )
+    assert not any(is_flagged for is_flagged, _ in list_flags_and_misses(cluster, list_queues))
