@@ -4,7 +4,6 @@ from polefuse.constants import PEDESTRIAN
 from tests.support.fusion.ambiguous_detections import create_path
 from tests.support.fusion.camera_and_radar import collect_low_score_classes
 from tests.support.fusion.detection_site import Case, DetectionSite
-from tests.support.fusion.detection_sweep import check_site
 from tests.support.fusion.signal_traffic import RoadUser
 from tests.support.known_issues import mark_known_issue
 
@@ -27,8 +26,3 @@ def test_noisy_group_is_published_promptly():
         outcomes = DetectionSite(case, [users]).run_frames(150)[8:]
         counts += [min((item.objects.scores >= 0.5).sum(), len(users)) for item in outcomes]
     assert sum(counts) > 0.99 * len(users) * len(counts)
-
-
-@mark_known_issue("a pole matches its cameras' tokens by their stated errors, not their scatter")
-def test_two_noisy_cameras_of_one_pole_duplicate_no_road_user():
-    check_site(DetectionSite(Case(pole_count=1, noise_m=0.5, sensor_names=(("camera", "wide"),))))

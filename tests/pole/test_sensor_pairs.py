@@ -1,8 +1,19 @@
 """Two sensors of one pole, one of which is delayed or writes invalid lines."""
 
+import math
+
+import numpy as np
 import pytest
 
+from polefuse.codec.detection_tokens import compute_default_variances
+from polefuse.codec.sensor_calibration import (
+    QUALITY_FEATURE_COUNT,
+    SensorCalibration,
+    SensorSettings,
+)
 from polefuse.pole.encoder import NoView
+from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.detection_sweep import check_site
 from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser
 from tests.support.pole.distant_poles import build_world
 from tests.support.pole.sensor_pairs import (
@@ -25,9 +36,12 @@ def test_camera_that_lags_by_300_ms_causes_no_error_at_a_low_budget():
 
 
 def test_camera_that_lags_by_300_ms_loses_no_car():
-    counts = count_errors_of_two_cameras(7, 0.3, 1.6)
-    del counts["incomplete"]  # asserted in tests/known_issues/test_delayed_cameras.py
-    assert_correct(counts)
+    assert_correct(count_errors_of_two_cameras(7, 0.3, 1.6))
+
+
+def test_camera_that_lags_beside_a_slow_one_loses_few_cars_and_invents_none():
+    counts = count_errors_of_two_cameras(10, 0.3, 1.6, prompt_rate_hz=2)
+    assert counts["missed"] <= 0.02 * counts["road_users"] and not counts["false"], counts
 
 
 @pytest.mark.parametrize(("rate_hz", "delay_s"), [(2, 0.3), (5, 0.2)])
@@ -53,6 +67,34 @@ def test_road_user_near_a_pole_with_two_cameras_is_published_once(class_name, of
     detectors = [create_detector("wide", 0), create_detector("narrow", offset_m)]
     outcomes = DetectorCluster([detectors], world=build_world(10)).run_frames(200)
     assert {(item.objects.scores >= 0.5).sum() for item in outcomes} == {1}
+
+
+def test_cars_that_enter_the_field_of_a_prompt_camera_are_as_good_as_with_a_pole_per_camera():
+    counts, reference = (count_errors_of_central_cars(2, 0.3, item) for item in (False, True))
+    assert counts["missed"] <= reference["missed"] + 0.01 * counts["road_users"], reference
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_two_noisy_cameras_of_one_pole_duplicate_no_road_user(seed):
+    case = Case(seed, pole_count=1, noise_m=0.5, sensor_names=(("camera", "wide"),))
+    check_site(DetectionSite(case))
+
+
+@pytest.mark.parametrize("arrival_s", [0.07, 0.17], ids=["same_frame", "alternate_frames"])
+def test_adjacent_pedestrians_of_two_calibrated_cameras_are_both_listed(arrival_s, monkeypatch):
+    """Without a calibration, their distance is about the error of one pedestrian's two boxes."""
+    distance_m, range_m = math.sqrt(2), abs(31 + 31j)
+    assert distance_m**2 < 2 * compute_default_variances(np.array([range_m + 0j])).sum()
+    weights = ((-4.0,) + (0.0,) * (QUALITY_FEATURE_COUNT - 1),) * 2
+    items = [SensorCalibration(0, name, noise_weights=weights) for name in ("wide", "narrow")]
+    settings = SensorSettings(calibrations=tuple(items))
+    monkeypatch.setattr("polefuse.pole.detections.read_sensor_settings", lambda _: settings)
+    assert_correct(count_errors_of_adjacent_pedestrians(0.2, arrival_s))
+
+
+def test_one_of_two_adjacent_pedestrians_of_uncalibrated_cameras_is_always_listed():
+    counts = count_errors_of_adjacent_pedestrians(0.2, 0.07)
+    assert counts["missed"] <= counts["road_users"] / 2 and not counts["false"]
 
 
 @pytest.mark.parametrize("delay_s", [0.2, 0.3])

@@ -7,7 +7,7 @@ differencing), so repeated tokens sharpen the velocity without overstating the p
 
 from typing import Final, NamedTuple
 
-from polefuse.constants import FRAME_PERIOD_S
+from polefuse.constants import FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.geometry import measure_surface_distance, normalize_vector, project_covariance
 from polefuse.fusion.slots import AX, AY, ENTRY, VX, VY, Record, X, Y, count_frames
 from polefuse.jit import internal_kernel
@@ -18,6 +18,7 @@ from polefuse.simd.vectors import Value, Vector
 # The acceleration and the yaw rate are assumed to have held for at most this long.
 MAX_RATE_DURATION_S: Final = 0.25
 _MIN_INTERVAL_S: Final = 0.02
+_INDEPENDENT_INTERVAL_S: Final = 5.0
 
 Covariance = tuple[Vector, Vector, Vector]  # xx, xy, yy
 
@@ -77,9 +78,15 @@ def predict_position(slot: Record | Block, token: Record | Block) -> tuple[Value
 
 @internal_kernel
 def get_track_age(track: Record | Block, token: Record | Block, frame: int) -> Value:
-    """Return the age in seconds of the sensor's previous measurement, which precedes token."""
+    """Return the age in seconds of the sensor's previous measurement, which precedes token.
+
+    A vehicle's token that is older than that measurement is from another camera of the pole. The
+    result is then so large that their errors count as independent.
+    """
     age_s = count_frames(track.frame, frame) * FRAME_PERIOD_S + track.age_s
-    return max(age_s, token.age_s + _MIN_INTERVAL_S)
+    is_reordered = age_s < token.age_s - _MIN_INTERVAL_S / 2
+    is_reordered &= token.class_ratios[PEDESTRIAN] < 1  # too slow for the order to matter
+    return max(age_s, token.age_s + _MIN_INTERVAL_S) + is_reordered * _INDEPENDENT_INTERVAL_S
 
 
 @internal_kernel

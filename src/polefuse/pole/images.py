@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,9 +20,6 @@ from polefuse.wire.view_code import (
     encode_new_image,
 )
 
-# A slower object moves so little between two images that their order does not matter.
-_MIN_ORDERED_SPEED_M_S: Final = 3.0
-
 
 @dataclass(slots=True)
 class Image:
@@ -33,7 +30,6 @@ class Image:
     checksum: int  # 0 without a used token
     capture_ns: int  # on the group clock, like arrival_ns
     arrival_ns: int
-    period_ns: int = MAX_VIEW_AGE_NS  # since the capture of its sensor's previous image
     is_readable: bool = True
     must_change: bool = False  # see TrackedView.changing_mask
     lacks_objects: bool = False  # the agent has no token for one that the encoder reported
@@ -150,19 +146,14 @@ def take_view(pole_view: PoleView, frame_ns: int) -> tuple[int, TrackedView | No
         return state | (is_truncated and state == ViewState.NO_NEW_IMAGE) * TRUNCATED_FLAG, None
     code = min(age_codes.values())
     if len(states) > 1:
-        images = pole_view.sources
-        periods_ns = np.array([item.period_ns if isinstance(item, Image) else 0 for item in images])
         lag_steps = {key: age - code for key, age in age_codes.items()}
-        view = _select_images(view, states, lag_steps, periods_ns)
-        _withhold_superseded_tokens(view, images, frame_ns, periods_ns)
+        view = _select_images(view, states, lag_steps)
+        _withhold_doubtful_tokens(view, pole_view.sources, frame_ns)
     return code | is_truncated * TRUNCATED_FLAG, view
 
 
 def _select_images(
-    view: TrackedView,
-    states: list[ViewState],
-    lag_steps: Mapping[int, int],
-    periods_ns: NDArray[np.int64],
+    view: TrackedView, states: list[ViewState], lag_steps: Mapping[int, int]
 ) -> TrackedView:
     """Return view with the tokens of the sensors in lag_steps only, and without duplicates."""
     tokens, sources = view.tokens.copy(), view.sources.copy()
@@ -173,24 +164,20 @@ def _select_images(
     sources["lag_steps"] = np.array([lag_steps.get(key, 0) for key in range(len(states))])[sensors]
     is_withheld = token_states != ViewState.NEW_IMAGE
     tokens["source_row"][is_withheld] = NO_ROW
-    is_duplicate = find_duplicates(tokens, sources, periods_ns)
+    is_duplicate = find_duplicates(tokens, sources)
     sources["is_held"] |= is_duplicate
+    sources["is_duplicate"] = is_duplicate
     is_withheld |= is_duplicate
     tokens["source_row"][is_withheld], tokens["salience"][is_withheld] = NO_ROW, 0
     return view._replace(tokens=tokens, sources=sources)
 
 
-def _withhold_superseded_tokens(
-    view: TrackedView,
-    images: tuple[Image | ViewState, ...],
-    frame_ns: int,
-    periods_ns: NDArray[np.int64],
+def _withhold_doubtful_tokens(
+    view: TrackedView, images: tuple[Image | ViewState, ...], frame_ns: int
 ) -> None:
-    """Remove from view the doubtful or older tokens of candidates that are held as likely.
+    """Remove from view the doubtful tokens of candidates that another sensor holds as likely.
 
-    Fusion cannot tell two cameras of a pole apart. A doubtful token would deny the other camera's,
-    and an older one would count as the next step of the object. A likely token of a slow object is
-    kept, because it may be a neighbour that only its sensor sees.
+    Fusion cannot tell two cameras of a pole apart, so such a token would deny the other camera's.
     """
     if view.newest_tokens is None:
         return
@@ -200,7 +187,6 @@ def _withhold_superseded_tokens(
     ages_ns = [frame_ns - item.capture_ns if isinstance(item, Image) else 0 for item in images]
     age_steps = np.clip(ages_ns, 0, MAX_EVIDENCE_AGE_NS) // AGE_STEP_NS
     sources["lag_steps"] = age_steps[sources["sensor"]]
-    is_slow = (tokens["view_count"] > 1) & (np.abs(tokens["velocity_m_s"]) < _MIN_ORDERED_SPEED_M_S)
-    is_duplicate = is_sent & ~(is_likely & is_slow) & find_duplicates(tokens, sources, periods_ns)
+    is_duplicate = is_sent & ~is_likely & find_duplicates(tokens, sources)
     view.sources["is_held"] |= is_duplicate
     view.tokens["source_row"][is_duplicate], view.tokens["salience"][is_duplicate] = NO_ROW, 0

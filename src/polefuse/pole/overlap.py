@@ -22,7 +22,6 @@ _MIN_GATES_M: Final = (2.0, 1.0)  # for a motor vehicle, and for any other road 
 # A stated variance includes a margin for bias, and a measured scatter has none.
 _SCATTER_FACTOR: Final = 2.0
 _SPEED_VARIANCE_M2_S2: Final = 4.0
-_FASTER_VIEW_FACTOR: Final = 2.7  # between the common rate ratios 2.5 and 3
 
 
 @internal_kernel
@@ -54,26 +53,15 @@ def _compute_cost(first: Record, second: Record, lag_s: float) -> float:
 
 
 @internal_kernel
-def _rank_token(
-    token: Record, source: Record, rival: Record, periods_ns: NDArray[np.int64]
-) -> tuple[bool, bool, float, float]:
-    is_faster = periods_ns[rival.sensor] > _FASTER_VIEW_FACTOR * periods_ns[source.sensor]
-    return (
-        token.salience >= LIKELY_SALIENCE,
-        is_faster,
-        -float(source.lag_steps),
-        float(token.salience),
-    )
+def _rank_token(token: Record, source: Record) -> tuple[bool, float, float]:
+    return token.salience >= LIKELY_SALIENCE, -float(source.lag_steps), float(token.salience)
 
 
 @kernel
-def find_duplicates(
-    tokens: Records, sources: Records, periods_ns: NDArray[np.int64]
-) -> NDArray[np.bool_]:
+def find_duplicates(tokens: Records, sources: Records) -> NDArray[np.bool_]:
     """Return, per index, whether another sensor has a better token of its candidate.
 
-    A likely token precedes a doubtful one, then one of a much faster sensor, then a newer one, and
-    then a more salient one. periods_ns has each sensor's time between images.
+    A likely token precedes a doubtful one, then a newer one, and then a more salient one.
     """
     count = len(tokens)
     costs, pairs, pair_count = np.empty(count**2 // 2), np.empty(count**2 // 2, np.int64), 0
@@ -93,8 +81,8 @@ def find_duplicates(
     for position in costs[:pair_count].argsort():
         kept, other = groups[pairs[position] // count], groups[pairs[position] % count]
         if not sensor_masks[kept] & sensor_masks[other]:
-            kept_rank = _rank_token(tokens[kept], sources[kept], sources[other], periods_ns)
-            if _rank_token(tokens[other], sources[other], sources[kept], periods_ns) > kept_rank:
+            kept_rank = _rank_token(tokens[kept], sources[kept])
+            if _rank_token(tokens[other], sources[other]) > kept_rank:
                 kept, other = other, kept
             sensor_masks[kept] |= sensor_masks[other]
             for index in range(count):

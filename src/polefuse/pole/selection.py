@@ -327,6 +327,9 @@ def _fill_grant(
     summary, bit = np.zeros(MAX_SUMMARY_BYTES, np.uint8), first_bit
     _write_summary_prefix(summary, header["ranking"], values, len(values) - count, cutoff_value)
     for index, state in enumerate(states):
+        # The other sensor's token now stands for the road user. A slot that still waits for this
+        # one is a duplicate, which the summary must not keep alive.
+        state["is_reported"] &= not sources[index]["is_duplicate"]
         if query_mask >> index & 1:
             is_present = state["seen_frame"] == frame or sources[index]["is_held"]
             summary[bit // 8] |= (state["is_reported"] and is_present) << bit % 8

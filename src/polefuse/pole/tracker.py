@@ -119,6 +119,7 @@ TOKEN_SOURCE: Final = np.dtype(
     [
         ("sensor", "u1"),
         ("is_held", "?"),  # its candidate is in its sensor's newest image, which the view lacks
+        ("is_duplicate", "?"),  # it is held because another sensor has a better token
         ("lag_steps", "u1"),  # its age minus that of the view's newest image, in AGE_STEP_NS
     ]
 )

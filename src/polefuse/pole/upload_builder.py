@@ -136,6 +136,6 @@ def compile_pole_kernels(bundle: ModelBundle) -> None:
     skips_frame(grant.hint, 0)
     monitor.add_output(encoded, 0)
     assert monitor.newest.view is not None
-    find_duplicates(monitor.newest.view.tokens, monitor.newest.view.sources, np.zeros(1, np.int64))
+    find_duplicates(monitor.newest.view.tokens, monitor.newest.view.sources)
     for view in (monitor.newest.view, None):
         UploadBuilder(bundle).build_bodies(0, view, grant)

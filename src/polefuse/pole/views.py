@@ -195,10 +195,7 @@ class ViewMonitor:
         elif sensor.image and self._is_repeat(sensor.image, reported_ns, checksum):
             sensor.image.is_repeated, sensor.source = True, sensor.image
         else:
-            image = Image(encoded, rows, checksum, capture_ns, arrival_ns)
-            if sensor.image:
-                image.period_ns = min(abs(capture_ns - sensor.image.capture_ns), MAX_VIEW_AGE_NS)
-            sensor.source = sensor.image = image
+            sensor.source = sensor.image = Image(encoded, rows, checksum, capture_ns, arrival_ns)
             return True
         return False
 

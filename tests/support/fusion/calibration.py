@@ -53,9 +53,8 @@ def list_estimates(fusion, name):
     return np.array([prior[name] for prior in export_priors(fusion)["poles"].values()])
 
 
-def measure_surface_share_errors():
-    """Yield the error of each pole's estimate, without a surface bias and with one."""
-    layout, batches, frames = simulate_world()
+def shift_to_surfaces(batches, frames, share):
+    """Return batches with each token moved by share of the way to its object's near surface."""
     shifted = []
     for batch, frame in zip(batches, frames, strict=True):
         candidates = frame.sensors.candidates[frame.sensors.candidate_indices[batch[1:3]]]
@@ -66,9 +65,15 @@ def measure_surface_share_errors():
             sources["length_m"] / (abs(np.cos(angles)) + 1e-6),
             sources["width_m"] / (abs(np.sin(angles)) + 1e-6),
         )
-        scales = 1 - 0.4 * surface_m / (np.hypot(*positions.T) + 1e-3)
+        scales = 1 - share * surface_m / (np.hypot(*positions.T) + 1e-3)
         shifted.append(replace_fields(batch, position_xy_m=positions * scales[:, None]))
-    for tokens, expected in ((batches, 0.0), (shifted, 0.4)):
+    return shifted
+
+
+def measure_surface_share_errors():
+    """Yield the error of each pole's estimate, without a surface bias and with one."""
+    layout, batches, frames = simulate_world()
+    for tokens, expected in ((batches, 0.0), (shift_to_surfaces(batches, frames, 0.4), 0.4)):
         yield list_estimates(fuse_batches(layout, tokens)[0], "surface_share") - expected
 
 

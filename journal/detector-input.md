@@ -1,0 +1,55 @@
+# What a detector has to send
+
+**Problem.** The agent accepted five class names and discarded a whole image for any other: one `motorcycle` with a score
+of 0.3 caused 71 abstains in 260 frames. A line without a time was dated at its arrival, so a delay that all poles share was
+invisible, and a detector that hung on `[]` was an empty road. The agent also outlived its detector.
+
+## Class names
+
+One table in `pole/labels.py` serves live input and recordings. The names were checked against the nuScenes development
+kit's categories and detection classes, the 80 COCO classes as Ultralytics and Darknet spell them, and quotations of KITTI's
+label format in several repositories; KITTI's own file was not found.
+
+| Option for a name outside the table | Why or why not |
+|---|---|
+| Drop it silently | A detector with other names, or with numbers, becomes an empty road. |
+| Discard the image, as before | It loses the road users that were understood. |
+| **Drop it, log it, and flag the result from a score of 0.5** | Chosen. It needs the list of known irrelevant names, which is most of the table. |
+
+A motorcycle is published as a `car`. With a car's typical size it would overlap its neighbours, so it gets 2.1 by 0.8 m.
+
+## People on vehicles
+
+Fusion had rules to tell a rider's box from a second person, without seeing the image. The pole has both boxes of one image,
+so it decides there. Results with an extra object:
+
+| | Before | Radius 0.5 m | Radius 0.6 m |
+|---|--:|--:|--:|
+| Rider and bicycle, of 208 | 27 | 6 | passes the limit of 4 |
+| Person on a car, of 177 | 6 | 0 | |
+
+The radius is the least distance between the centres of a pedestrian and a cyclist. Only COCO's pair of names, `person` with
+`bicycle` or `motorcycle`, gets the longer gate along the line of sight, because the other data sets' boxes include the rider.
+That gate follows from geometry (a box that ends 0.4 m above the ground, seen from 6 m), and was not measured on real boxes.
+A driver's box, which projects metres behind the car, cannot be told from a person behind it, and is not removed.
+
+## Times
+
+A declared latency alone would still leave a hung detector an empty road, so it needs an image counter too. A command-line
+option for the latency was considered and left out for that reason: it cannot supply the counter.
+
+## Statistics among the lines
+
+Nested counts under `detections` added a blind sensor. The earlier conclusion was that `{"by_class": {"car": 1}}` has the
+shape of `{"17": {"range_m": 20}}`. Their values differ, though: counts are integers or stand beside a `count` or `total`,
+and a working sensor soon prints a fraction. It remains a heuristic.
+
+## Reversed headings
+
+One commercial lidar reverses the heading for whole tracks. The vote on a vehicle's front weighed one sensor's headings above
+its motion, so that reversing trucks stay right. Motion now wins above 3 m/s, or above 1 m/s after 10 m, and the result holds
+through a stop and a change of owner. On the first Mcity recording, 701 of 1,484 vehicles above 2 m/s faced backwards, and 86
+of 1,459 do now. Those are all below 4.1 m/s, within the first seconds of a track or of a start.
+
+Turning the headings at the pole was considered. Its tracker pairs the wrong cars of a column at 2 Hz, which would have
+reversed right headings. Feature tokens keep the vote, because the networks were fitted with it.
