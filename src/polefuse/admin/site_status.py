@@ -65,6 +65,8 @@ class SiteSummary(msgspec.Struct):
     sectors: list[SectorSummary]
     problems: list[str]
     losses: list[LossForecast] = msgspec.field(default_factory=list)
+    # By pole ID, the measured values that miss the sensor requirements.
+    weak_sensors: dict[int, str] = msgspec.field(default_factory=dict)
     notes: list[str] = msgspec.field(default_factory=list)  # maintenance in progress
 
 
@@ -257,6 +259,7 @@ def _add_sector(
         row.primary = node.name
         row.budget_use_percent = round(100 * state.granted_bytes / state.budget_bytes, 1)
         row.silent_pole_count = len(state.silent_poles)
+        summary.weak_sensors |= state.weak_sensors
         row.abstaining_count = sum(bool(item.abstain_reason) for item in state.intersections)
         summary.problems += _describe_sector_problems(sector, state)
 

@@ -43,6 +43,14 @@ def _format_cell(value: object) -> str:
     return "-" if value is None else str(value)
 
 
+def _describe_weak_sensors(texts: dict[int, str]) -> list[str]:
+    shown = sorted(texts)[:_MAX_PRINTED_PROBLEM_COUNT]
+    lines = [f"pole {pole} is below the sensor requirements: {texts[pole]}" for pole in shown]
+    if len(texts) > len(shown):
+        lines.append(f"so are {len(texts) - len(shown):,} more poles; --json lists all")
+    return lines
+
+
 def _format_table(headers: Sequence[str], rows: Sequence[msgspec.Struct]) -> list[str]:
     cells = [headers, *([*map(_format_cell, msgspec.structs.astuple(row))] for row in rows)]
     widths = [max(map(cell_len, column)) for column in zip(*cells, strict=True)]
@@ -57,6 +65,7 @@ def _print_summary(summary: SiteSummary) -> None:
         *_format_table(_NODE_HEADERS, summary.nodes),
         *_format_table(_SECTOR_HEADERS, summary.sectors),
         *_format_table(_LOSS_HEADERS, summary.losses),
+        *_describe_weak_sensors(summary.weak_sensors),
         *summary.notes,
         *lines,
     ):

@@ -30,6 +30,7 @@ from polefuse.fusion.workspace import allocate_workspace
 from polefuse.results.tables import HazardTable, ObjectTable
 from polefuse.simd.reference import create_reference
 
+_MIN_SCATTER_WEIGHT: Final = 5.0  # fewer samples are shrunk towards 0
 _CERTAIN_SCORE: Final = 0.8  # it stays over 0.5 when it is discounted for publication
 # seed_slots keeps a slot's own state if it is at most this many frames older than the outcome.
 _MAX_RETAINED_AGE_FRAMES: Final = 3
@@ -108,6 +109,18 @@ class SectorFusion:
         poles = self._workspace.poles
         positions_m = (poles["x_m"] + 1j * poles["y_m"]).astype(np.complex128)
         return positions_m + complex(*self.origin_xy_m), poles["heading_rad"].astype(np.float64)
+
+    def measure_sensor_errors(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return [pole]: its largest scatter in metres, and its delay jitter in seconds.
+
+        Both are 0 for feature tokens, and until they are measured.
+        """
+        poles = self._workspace.poles
+        weights = poles["scatter_weights"].astype(np.float64)
+        variances_m2 = poles["scatter_sums_m2"] / np.maximum(weights, _MIN_SCATTER_WEIGHT)
+        scatters_m = np.sqrt(variances_m2.mean(axis=2).max(axis=1))
+        corrector = self.box_corrector
+        return scatters_m, corrector.get_jitters_s() if corrector else np.zeros(len(poles))
 
     def find_unconfirmed(self) -> NDArray[np.bool_]:
         """Return, per intersection, whether a slot with positive votes still has a low score."""

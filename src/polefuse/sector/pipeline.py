@@ -43,6 +43,7 @@ from polefuse.sector.layout_changes import (
     limit_scores,
 )
 from polefuse.sector.outcomes import DecidedOutcomes
+from polefuse.sector.sensor_monitor import SensorMonitor
 from polefuse.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
 from polefuse.wire.long_range import derive_long_range_bundle
@@ -95,6 +96,7 @@ class SectorPipeline:
         # The layout and the fusion that this pipeline replaces, until its first frame is fused.
         self.predecessor: tuple[SectorLayout, SectorFusion] | None = None
         self.views = ViewReports(layout, outcomes)
+        self._sensor_monitor = SensorMonitor(layout.pole_count)
         self.coverage_maps = CoverageMaps(layout)
         self._impairments = ImpairmentMonitor(layout.pole_count)
         self._recovery = PoleRecovery(layout, bool(bundle.sensor_parameters))
@@ -122,6 +124,11 @@ class SectorPipeline:
             plan, collection.find_heard_poles(plan), share
         )
 
+    def describe_weak_sensors(self) -> dict[int, str]:
+        """Return, by pole ID, the sensor requirements that each pole misses."""
+        texts = self._sensor_monitor.describe_shortfalls(*self.fusion.measure_sensor_errors())
+        return {self.pole_ids[row]: text for row, text in texts.items()}
+
     def needs_decision(self, collection: FrameCollection, plan: Plan) -> bool:
         """Return whether an intersection would abstain only because an own proposal is open."""
         if self._fused_frame is None or self._fused_frame <= self._outcomes.newest_frame:
@@ -146,6 +153,9 @@ class SectorPipeline:
         self._range_coverage.record_plan(plan)
         self.views.record_uploads(frame, uploads)
         self.upload_frames[uploads.has_body] = frame
+        is_seeing = uploads.has_body & self.views.find_seeing_poles()
+        new_images = self.views.find_new_images(frame), self.views.ages_s
+        self._sensor_monitor.record_frame(frame, is_seeing, *new_images)
         batch = FrameBatch(
             frame,
             uploads.pole_rows,

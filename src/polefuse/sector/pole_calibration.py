@@ -53,6 +53,7 @@ def add_calibration_faults(
     is_frozen = health.is_frozen | pipeline.views.find_frozen_poles()
     return replace(
         status,
+        weak_sensors=pipeline.describe_weak_sensors(),
         frozen_poles=tuple(pole_ids[is_frozen].tolist()),
         misaligned_poles=tuple(item.pole for item in corrections),
         pose_corrections=corrections,

@@ -91,6 +91,8 @@ class SectorStatus(msgspec.Struct, frozen=True):
     result_count: int = 0  # streamed by this replica, abstains included
     abstain_count: int = 0
     keyless_poles: tuple[int, ...] = ()  # those of silent_poles that have no valid key
+    # By pole ID, the measured values that miss the sensor requirements. Such a pole is no fault.
+    weak_sensors: dict[int, str] = msgspec.field(default_factory=dict)
 
     def list_pole_faults(self) -> dict[str, dict[int, str]]:
         """Return by the name of each fault, and then by pole ID, a description for operators."""

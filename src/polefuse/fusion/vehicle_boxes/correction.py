@@ -141,10 +141,14 @@ class BoxCorrector:
     def __init__(self, poles: RecordArray, intersection_count: int, slot_count: int) -> None:
         """poles are fusion's records, whose estimated poses apply as they change."""
         rows = poles["intersection_row"]
-        self._members = np.tril(rows[:, None] == rows, -1).sum(axis=1)
+        self._rows, self._members = rows, np.tril(rows[:, None] == rows, -1).sum(axis=1)
         self.evidence: RecordArray = np.zeros(intersection_count, EVIDENCE_DTYPE)
         samples = np.zeros((slot_count, MAX_POLES_PER_INTERSECTION), SAMPLE_DTYPE)
         self._state = self.evidence, samples, poles, self._members
+
+    def get_jitters_s(self) -> NDArray[np.float64]:
+        """Return [pole]: the standard deviation of its unreported delay, or 0 if none is seen."""
+        return np.asarray(self.evidence["jitters_s"][self._rows, self._members])
 
     def correct_batch(
         self,
