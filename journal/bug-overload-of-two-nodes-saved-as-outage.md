@@ -35,3 +35,10 @@ Such a pause of two nodes was already saved partly as `overload`, and now more o
 
 **Tests.** `test_overload_of_two_nodes_is_not_saved_as_an_outage` and `test_pause_of_two_busy_nodes_is_saved_as_an_outage` in
 `tests/sector/test_shedding.py`. `test_brief_pause_of_two_nodes_is_not_saved_as_an_overload` is expected to fail.
+
+## The brief pause, fixed later
+
+The worker now reads the scheduler's accounting: its own CPU time, its time in the run queue, and steal. A gap of over 300 ms between inputs in which it was runnable for less than
+half of the time is a pause. That alone left most such frames as `overload`: the backlog after a pause is a true overload, which the third member also reported for the frames before it.
+Promises now carry the latest pause, and a frame that overlaps one is an `outage`, also in a late proposal. Not counting the pause as utilization changed little, and broke a test of saturation.
+That costs two small reads per worker in each frame period. Single frames at the onset of an extreme overload can still be saved as `outage`.

@@ -51,6 +51,10 @@ _SWAPS = "BALLOTS=2 RESTARTS=0 SWAPS="
 _RETURNING_DISKS = f"{_SWAPS}4 SERIAL"
 _HOST_RECORDS = f"{_SWAPS}3 SERIAL HOST_RECORDS"
 _RESTORE = f"{_SWAPS}2 COPIES RESTORE"
+_LATE_EPOCH = "FRAMES=5 START=4"
+_REPEATED_EPOCH = "FRAMES=4 START=1 REPEAT=5"
+_ROLLBACKS = "BALLOTS=2 ROLLBACKS=3"
+_THREE_BALLOT_ROLLBACKS = "BALLOTS=3 ROLLBACKS=1"
 
 _EXHAUSTIVE_CHECKS = [
     Check("epochs", "new_frame", f"{_NEW_FRAME} DESTRUCTION RESTARTS=1"),
@@ -76,6 +80,12 @@ _EXHAUSTIVE_CHECKS = [
     Check("losses", "returning_disks", _RETURNING_DISKS),
     Check("losses", "host_records", _HOST_RECORDS),
     Check("losses", "restore", _RESTORE),
+    Check("witnesses", "power_failures", "BALLOTS=3 ROLLBACKS=0"),
+    Check("witnesses", "two_ballots", _ROLLBACKS),
+    Check("witnesses", "three_ballots", _THREE_BALLOT_ROLLBACKS),
+    Check("witnesses", "two_rollbacks", "BALLOTS=3 ROLLBACKS=2 RESTARTS=0"),
+    Check("settings", "late_epoch", _LATE_EPOCH),
+    Check("settings", "repeated_epoch", _REPEATED_EPOCH),
     Check("handoff", "restore", ""),
     Check("founding", "two_revisions", ""),
     Check("founding", "two_new_members", "TWO_NEW_MEMBERS"),
@@ -158,9 +168,7 @@ _REMOVAL_CHECKS = [
     *_remove_each(
         "epochs", _TWO_SEALS, "one_epoch", "single_seal seal_in_newest_epoch unanimous_founding"
     ),
-    *_remove_each(
-        "epochs", f"{_PLAN_FRAME} RESTARTS=0", "grant_budget", "gate_on_planned_frame plan_revision"
-    ),
+    *_remove_each("epochs", f"{_PLAN_FRAME} RESTARTS=0", "grant_budget", "gate_on_planned_frame"),
     *_remove_each(
         "epochs",
         f"{_OLD_FRAME} RESTARTS=0",
@@ -190,6 +198,24 @@ _REMOVAL_CHECKS = [
         "one_epoch",
         "release_by_later_epoch replace_by_later_seal history_checksum",
     ),
+    *_remove_each(
+        "witnesses",
+        _ROLLBACKS,
+        "one_result",
+        "two_witnesses promise_of_this_process proposer_accepts_first",
+    ),
+    *_remove_each("witnesses", _THREE_BALLOT_ROLLBACKS, "one_result", "witnessed_ballots"),
+    *_remove_each(
+        "witnesses", "BALLOTS=2 ROLLBACKS=0", "saved_result", "proven_values fence_covers_start"
+    ),
+    *_remove_each(
+        "settings",
+        _LATE_EPOCH,
+        "grant_budget",
+        "gate_on_next_owner pause_after_late_epoch pause_after_stale_value pause_from_peers "
+        "pause_covers_fence paused_owner",
+    ),
+    *_remove_each("settings", _REPEATED_EPOCH, "grant_budget", "gate_on_own_frame"),
     *_remove_each("losses", _HOST_RECORDS, "one_result", "host_record"),
     *_remove_each("losses", _RESTORE, "one_result", "restore_in_phase_1"),
     *_remove_each("handoff", "", "saved_result", "abandon_after_reports abandon_after_handoff"),
@@ -222,6 +248,8 @@ _GOAL_CHECKS = [
     *_reach_each("founding", "", "old_founding_wins new_founding_wins"),
     *_reach_each("losses", _RETURNING_DISKS, "decision_by_replacements decision_after_return"),
     *_reach_each("losses", _RESTORE, "restored_value lost_value"),
+    *_reach_each("witnesses", _ROLLBACKS, "lost_after_rollback value_of_one_disk"),
+    *_reach_each("settings", _LATE_EPOCH, "old_settings_after_new new_settings_after_old"),
     *_reach_each("handoff", "", "abandoned_frame returned_result_copied"),
     *_reach_each("clocks", "", "resume_with_wrong_clock"),
 ]

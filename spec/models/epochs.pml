@@ -18,7 +18,7 @@
 #include "common.pml"
 
 /* The values of TRACKED, for an epoch that starts at frame e. */
-#define OLD_FRAME 0     /* before e - PLAN_HORIZON_FRAMES */
+#define OLD_FRAME 0     /* before e - PLAN_SCOPE_FRAMES */
 #define PLAN_FRAME 1    /* before e, with the plan of a frame from e on */
 #define NEW_FRAME 2     /* e */
 #define NO_FRAME 3      /* only the seals are checked */
@@ -39,7 +39,7 @@
 mtype = { /* safeguards */
     seal, unanimous_seal, durable_seal, single_seal, seal_in_newest_epoch, no_seal_after_vote,
     epoch_match, conclusive_report, fence_covers_old_epochs, epochs_before_values,
-    gate_on_planned_frame, plan_revision, implicit_vote_if_destroyed, retire_after_handoff,
+    gate_on_planned_frame, implicit_vote_if_destroyed, retire_after_handoff,
     durable_manifest, unanimous_founding, successor_votes, joint_quorum, second_destruction_bound
 };
 mtype = { /* goals */
@@ -277,7 +277,7 @@ proctype member(byte node) provided (IS_SEARCHED) {
         self.reporting_nodes = 0
     )
     :: STEP(
-        /* CommitReceiver.receive_decided and Learner._build_decision, for a plan of the old budget */
+        /* CommitReceiver.receive_decided. settings.pml checks the plans of late epochs. */
         !JOINT && IS_RUNNING(node) && decided_round != NONE && self.history == NONE
         && (self.epoch_count >= rounds[decided_round].revision || !HAS(epochs_before_values)) ->
         printf("%c learns the tracked frame\n", NAME(node));
@@ -286,7 +286,7 @@ proctype member(byte node) provided (IS_SEARCHED) {
         end_own_rounds();
         is_old_plan_granted = is_old_plan_granted
             || (TRACKED == PLAN_FRAME && !rounds[decided_round].is_joint
-                && (self.epoch_count == OLD_EPOCH || !HAS(plan_revision)))
+                && rounds[decided_round].revision == OLD_EPOCH)
     )
     :: STEP(
         self.history == IN_FILES ->

@@ -180,7 +180,7 @@ proctype learner(byte node, frame) {
     :: STEP(MAY_LEARN -> learn_frame(decided[frame]))
     :: STEP(self.cached[frame] != NO_VALUE -> store_frame())
     :: STEP(
-        self.cached[frame] != NO_VALUE -> /* Learner._trim_cache */
+        self.cached[frame] != NO_VALUE -> /* Learner.trim_cache */
         printf("%c evicts the unstored frame %d\n", NAME(node), frame);
         self.cached[frame] = NO_VALUE
     )
@@ -216,7 +216,7 @@ proctype learner(byte node, frame) {
 #endif
 #ifdef EXPIRY
     :: STEP(
-        /* Learner.advance_expiry, which also expires undecided frames. */
+        /* Retention.advance_expiry, which also expires undecided frames. */
         self.expiry_stop == frame && frame < votable_stop ->
         printf("%c expires frame %d\n", NAME(node), frame);
         self.expiry_stop++;
@@ -227,7 +227,7 @@ proctype learner(byte node, frame) {
         end_rounds_of_frame()
     )
     :: STEP(
-        /* A checkpoint, then Learner.delete_expired_history. */
+        /* A checkpoint, then Retention.delete_expired_history. */
         self.logged_expiry_stop == frame && frame < self.expiry_stop ->
         printf("%c logs its watermark and deletes frame %d\n", NAME(node), frame);
         REACH(expired_frame_deleted, self.stored[frame] != NO_VALUE);

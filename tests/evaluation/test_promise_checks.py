@@ -36,6 +36,7 @@ def build_rows():
             "sector_frames": {
                 "budget_bytes": 250,
                 "multiple_faults": False,
+                "may_be_lost": False,
                 "expires_ns": 2 * end_ns,
             },
             "grants": {
@@ -151,6 +152,21 @@ def test_result_needs_an_upload_within_three_frames(blind_frame_count, expected)
         rows["uploads"][row] |= HELLO | {"pole": 200}
         rows["deliveries"][row]["token_ids"] = []
     assert evaluate_rows(rows).promises["P7"] is expected
+
+
+@pytest.mark.parametrize(
+    ("may_be_lost", "http_status", "is_exempt"),
+    [(True, 410, True), (True, 404, False), (False, 410, False)],
+)
+def test_only_the_last_results_before_a_lost_disk_may_read_as_lost(
+    may_be_lost, http_status, is_exempt
+):
+    rows = build_rows()
+    rows["sector_frames"][ROW] |= {"multiple_faults": True, "may_be_lost": may_be_lost}
+    rows["rereads"][ROW]["http_status"] = http_status
+    report = evaluate_rows(rows)
+    assert (report.promises["P3"], report.lost_count) == (is_exempt, is_exempt)
+    assert ("Exempt from P3" in str(describe_report(report))) == is_exempt
 
 
 def test_late_result_earns_no_accuracy_even_where_p1_does_not_apply():

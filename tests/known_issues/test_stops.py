@@ -9,8 +9,6 @@ from tests.support.known_issues import mark_known_issue
 from tests.support.replication.clock_steps import build_restart, build_steps
 from tests.support.replication.recovery import build_cluster
 from tests.support.replication.scripted_schedules import build_change
-from tests.support.sector.restored_sites import restart_after_blackout
-from tests.support.sector_cluster import list_fused_poles, start_cluster
 
 
 def is_serving(cluster, time_s):
@@ -37,21 +35,3 @@ def test_group_that_started_with_clocks_ahead_serves_after_their_correction():
     faults = *build_restart(5), *build_steps(5.5, 10, 3600), *build_restart(15)
     cluster = build_cluster(*faults, is_single_fault=False)
     assert is_serving(cluster, 60)
-
-
-@mark_known_issue("a new change time is taken for a copy, although the host record is current")
-def test_site_resumes_after_chown_of_all_data_directories():
-    cluster = build_cluster(*build_restart(5), is_single_fault=False)
-    cluster.environment.run_until(5 * SECOND_NS + 1)
-    for disk in cluster.disks:
-        host_record = disk.read_host_record()
-        disk.restore_snapshot(disk.take_snapshot())  # Only the change times differ.
-        disk.write_host_record(host_record)
-    assert is_serving(cluster, 40)
-
-
-@mark_known_issue("only the third node can rule out that both clocks are behind the lost votes")
-def test_two_nodes_resume_after_a_blackout_that_costs_one_disk():
-    cluster = start_cluster()
-    restart_after_blackout(cluster)
-    assert list_fused_poles(cluster.run_frames(300))

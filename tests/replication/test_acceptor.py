@@ -8,13 +8,17 @@ from msgspec.structs import replace
 from polefuse.constants import (
     FRAME_PERIOD_NS,
     MILLISECOND_NS,
-    PLAN_HORIZON_FRAMES,
     PLAN_LEAD_FRAMES,
 )
 from polefuse.replication import messages
 from polefuse.replication.consensus.voters import FENCED_WEIGHT, UNFENCED_WEIGHT
 from polefuse.replication.interface import Instant, Permit
-from polefuse.replication.limits import EPOCH_LEAD_FRAMES, ROUND_TIMEOUT_NS
+from polefuse.replication.limits import (
+    EPOCH_HORIZON_FRAMES,
+    EPOCH_LEAD_FRAMES,
+    PLAN_SCOPE_FRAMES,
+    ROUND_TIMEOUT_NS,
+)
 from polefuse.replication.replica import Replica
 from polefuse.simulation.memory_disk import MemoryDisk
 from polefuse.storage.executor import Storage
@@ -28,7 +32,7 @@ from polefuse.storage.values import Ballot, Epoch, Owner, Span, Value
 from tests.support.replication.acceptor import CONFIGURATION, FRAME, IDENTITY, ScriptedGroup
 
 # The first frame whose plan belongs to an epoch that FRAME decides.
-FIRST_PLANNING_FRAME = FRAME + EPOCH_LEAD_FRAMES - PLAN_HORIZON_FRAMES
+FIRST_PLANNING_FRAME = FRAME + EPOCH_LEAD_FRAMES - PLAN_SCOPE_FRAMES
 
 
 @pytest.fixture
@@ -127,10 +131,16 @@ def test_seal_blocks_the_possible_epoch_until_its_frame_is_decided(group):
     assert group.request_vote(FIRST_PLANNING_FRAME) == UNFENCED_WEIGHT
 
 
-def test_plan_for_another_revision_is_not_delivered(group):
-    group.announce_value(FRAME, Value(b"x", b"plan", plan_revision=1))
-    group.announce_value(FRAME + 1, Value(b"x", b"plan", plan_revision=0))
-    assert [decision.plan for decision in group.decisions] == [b"plan", b""]
+def test_plan_without_a_known_epoch_keeps_its_settings_and_pauses_the_votes(group):
+    epoch = Epoch(FRAME + 1, replace(CONFIGURATION, revision=2))
+    group.send_message(1, messages.Epochs([Epoch(0, CONFIGURATION), epoch]))
+    value = Value(b"x", b"plan", author=Owner(1, 5), plan_revision=1, revision=1)
+    group.announce_value(FRAME, value, [epoch])
+    [decision] = group.decisions
+    assert decision.plan == b"plan"
+    assert group.replica.get_planned_epoch(decision, FRAME + 3).configuration.revision == 1
+    assert group.request_vote(FRAME + EPOCH_HORIZON_FRAMES, revision=2) == 0
+    assert group.request_vote(FRAME + EPOCH_HORIZON_FRAMES + 1, revision=2) == UNFENCED_WEIGHT
 
 
 def test_first_value_is_not_learned_from_another_founding_epoch(group):
@@ -221,3 +231,16 @@ def test_founding_takes_three_empty_founders_and_no_node_with_data(
     for node in empty_nodes:
         group.send_heartbeat(node, epoch_checksum=0)
     assert (group.replica.get_epoch(0) is not None) == is_founded
+
+
+@pytest.mark.parametrize(("frame", "is_witness"), [(FRAME + 1, False), (FRAME + 2, True)])
+def test_frame_before_the_start_gets_a_vote_only_in_a_round_with_its_promise(frame, is_witness):
+    group = ScriptedGroup(history_id=9)
+    for node in (1, 2):
+        group.send_heartbeat(node)
+    group.now_ns += 3 * FRAME_PERIOD_NS
+    accept = messages.Accept(1, Ballot(1, 1, 5), Span(frame, frame + 1, Value(b"x")))
+    assert bool(group.send_message(1, accept, messages.Accepted)) == is_witness
+    accept = replace(accept, promised_incarnations=(5, IDENTITY.incarnation))
+    [vote] = group.send_message(1, accept, messages.Accepted)
+    assert vote.weight == (UNFENCED_WEIGHT if is_witness else FENCED_WEIGHT)

@@ -3,12 +3,12 @@
 import pytest
 
 from polefuse.constants import SECOND_NS
-from polefuse.replication.consensus import proposer
+from polefuse.replication.consensus import value_selection
 from polefuse.replication.consensus.proposer import Proposer
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.membership.epochs import EpochList
 from polefuse.replication.recovery.disk_losses import DiskLosses
-from polefuse.replication.recovery.witnesses import OutageWitnesses
+from polefuse.replication.recovery.fence import Fence
 from polefuse.replication.replica import Replica
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import (
@@ -22,6 +22,7 @@ from polefuse.simulation.schedules.compound_accidents import (
     PATTERNS,
     draw_brief_replacement,
     draw_slow_clocks,
+    draw_traceless_rollback,
 )
 from polefuse.simulation.schedules.schedule import INITIAL_MEMBERS, FaultKind, Schedule
 from polefuse.simulation.schedules.trace import get_frame
@@ -33,12 +34,17 @@ from tests.support.replication.recovery import read_frame
 from tests.support.replication.scripted_schedules import build_fault
 
 SEEDS_PER_KIND = 15
-# tests/known_issues/test_saved_results.py shows these violations.
-KNOWN_ISSUE_CHECKERS = {"check_erased_results", "check_newest_losses"}
 PLANTED_FAULTS = {
     "copies are not recognized": (
         AccidentKind.FILE_COPY,
-        PlantedFault(copy_detection.detect_copy, "not fingerprints", "True", "check_agreement"),
+        PlantedFault(
+            copy_detection.detect_copy,
+            "not fingerprints",
+            "True",
+            "check_agreement",
+            has_witnesses=False,
+            first_index=3,
+        ),
     ),
     "the marker is ignored": (
         AccidentKind.SNAPSHOT,
@@ -48,25 +54,51 @@ PLANTED_FAULTS = {
             "pass",
             "check_agreement",
             has_witnesses=False,
+            first_index=11,
         ),
     ),
     "volume snapshots are not recognized": (
         AccidentKind.SNAPSHOT,
         PlantedFault(
-            copy_detection.detect_rollback, "position < host_position", "False", "check_agreement"
+            copy_detection.detect_rollback,
+            "position < host_position",
+            "False",
+            "check_agreement",
+            has_witnesses=False,
+            first_index=18,
         ),
     ),
     "three returning disks ignore their host records": (
         AccidentKind.UNMOUNTED,
-        PlantedFault(Storage._load_votes, "=host.confirmations", "=[]", "check_agreement"),
+        PlantedFault(
+            Storage._load_votes,
+            "=host.confirmations",
+            "=[]",
+            "check_agreement",
+            has_witnesses=False,
+            first_index=10,
+        ),
     ),
     "a returning disk ignores its replacement": (
         AccidentKind.UNMOUNTED,
-        PlantedFault(DiskLosses.add_confirmations, "lost.add_range", "max", "check_agreement"),
+        PlantedFault(
+            DiskLosses.add_confirmations,
+            "lost.add_range",
+            "max",
+            "check_agreement",
+            has_witnesses=False,
+            first_index=7,
+        ),
     ),
     "a restore drops values that a majority accepted": (
         AccidentKind.FILE_COPY,
-        PlantedFault(proposer._select_values, "REPLICA_COUNT // 2", "3", "check_losses"),
+        PlantedFault(
+            value_selection.select_values,
+            "if result and",
+            "if False and",
+            "check_losses",
+            first_index=66,
+        ),
     ),
     "frames are declared lost without a restore": (
         AccidentKind.FILE_COPY,
@@ -74,7 +106,8 @@ PLANTED_FAULTS = {
             DiskLosses.may_decide,
             "self.has_permit and stop <= self._accepted_stop",
             "True",
-            "check_read_statuses",
+            "check_unaccepted_losses",
+            first_index=6,
         ),
     ),
     "file headers are ignored": (
@@ -86,7 +119,45 @@ PLANTED_FAULTS = {
     "another history takes part": (
         AccidentKind.FOREIGN_HISTORY,
         PlantedFault(
-            Replica.receive_message, "history_ids[0] != history_ids[1]", "False", "check_agreement"
+            Replica.receive_message,
+            "history_ids[0] != history_ids[1]",
+            "False",
+            "check_agreement",
+            first_index=5,
+        ),
+    ),
+}
+COMPOUND_FAULTS = {
+    "one peer confirms a disk without a confirmed clock": (
+        draw_slow_clocks,
+        PlantedFault(
+            DiskLosses._list_confirming_summaries,
+            "summary.held_back_ns",
+            "summary",
+            "check_agreement",
+        ),
+    ),
+    "votes do not state their losses": (
+        draw_brief_replacement,
+        PlantedFault(
+            Proposer._count_vote,
+            ", vote.losses\n    self.losses.merge_confirmations(vote.losses)",
+            ", LossRecord([], [])",
+            "check_agreement",
+            has_witnesses=False,
+            first_index=3,
+        ),
+    ),
+    "a restarted process is a witness": (
+        draw_traceless_rollback,
+        PlantedFault(
+            Fence.update_witness_frame, "start_ns - EARLIEST_VOTE_NS", "0", "check_agreement"
+        ),
+    ),
+    "a lone vote is adopted without witnesses": (
+        draw_traceless_rollback,
+        PlantedFault(
+            value_selection._is_proven, ">= quorum_size", ">= 0", "check_agreement", first_index=234
         ),
     ),
 }
@@ -126,27 +197,15 @@ def test_regression_accident_keeps_the_promises(seed):
 def test_random_compound_accidents_keep_the_promises(index):
     for seed in range(index, 8 * len(PATTERNS), len(PATTERNS)):
         violations = check_seed(seed, ScheduleKind.COMPOUND)[0]
-        assert violations.keys() <= KNOWN_ISSUE_CHECKERS, f"seed {seed}: {violations}"
+        assert violations == {}, f"seed {seed}: {violations}"
 
 
-@pytest.mark.parametrize(
-    ("pattern", "function", "old_text", "new_text"),
-    [
-        (draw_slow_clocks, DiskLosses._list_witness_summaries, "summary.held_back_ns", "summary"),
-        (
-            draw_brief_replacement,
-            Proposer._count_vote,
-            ", vote.losses\n    self.losses.merge_confirmations(vote.losses)",
-            ", LossRecord([], [])",
-        ),
-    ],
-)
-def test_planted_fault_is_found_by_a_compound_accident(
-    pattern, function, old_text, new_text, monkeypatch
-):
-    PlantedFault(function, old_text, new_text, "check_agreement").apply(monkeypatch)
-    seeds = range(PATTERNS.index(pattern), 300 * len(PATTERNS), len(PATTERNS))
-    assert any("check_agreement" in check_seed(seed, ScheduleKind.COMPOUND)[0] for seed in seeds)
+@pytest.mark.parametrize("name", COMPOUND_FAULTS)
+def test_planted_fault_is_found_by_a_compound_accident(name, monkeypatch):
+    pattern, fault = COMPOUND_FAULTS[name]
+    fault.apply(monkeypatch)
+    seeds = range(PATTERNS.index(pattern), 1000 * len(PATTERNS), len(PATTERNS))[fault.first_index :]
+    assert any(fault.checker in check_seed(seed, ScheduleKind.COMPOUND)[0] for seed in seeds)
 
 
 @pytest.mark.parametrize("name", PLANTED_FAULTS)
@@ -155,10 +214,8 @@ def test_planted_fault_is_found(name, monkeypatch):
     fault.apply(monkeypatch)
     if kind is AccidentKind.FOREIGN_HISTORY:  # The epochs' checksum would hide the fault.
         monkeypatch.setattr(EpochList, "includes_epochs", lambda *_: True)
-    # A peer that remembers a later write would hide this fault in all 200 schedules.
-    if name == "copies are not recognized":
-        monkeypatch.setattr(OutageWitnesses, "has_majority_rollback", lambda *_: False)
-    results = (check_seed(seed, ScheduleKind.ACCIDENT)[0] for seed in list_seeds(kind, 200))
+    seeds = list_seeds(kind, 200)[fault.first_index :]
+    results = (check_seed(seed, ScheduleKind.ACCIDENT)[0] for seed in seeds)
     assert any(fault.checker in violations for violations in results)
 
 

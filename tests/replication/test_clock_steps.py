@@ -3,12 +3,11 @@
 import pytest
 
 from polefuse.constants import SECOND_NS
-from polefuse.replication.history.retention import ServiceRecord
+from polefuse.replication.history.service_record import ServiceRecord
 from polefuse.replication.interface import ReadStatus
 from polefuse.simulation.schedules.checkers import check_agreement
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind
 from polefuse.simulation.schedules.trace import get_frame
-from polefuse.storage.frame_set import FrameSet
 from tests.support.replication.clock_steps import (
     ALL_NODES,
     build_restart,
@@ -85,12 +84,9 @@ def test_restart_with_clocks_behind_the_history_waits_for_their_correction():
 
 
 def test_retention_skips_gaps_and_bounds_their_number():
-    known = FrameSet((0, 6000))
-    assert ServiceRecord([0, 100, 5000, 5030]).advance_expiry(0, 50, known) == 79
+    assert ServiceRecord([0, 100, 5000, 5030]).advance_expiry(0, 50) == 79
     record = ServiceRecord([0, 10, *range(5000, 6000)])
-    known.remove_range(5001, 5002)
-    assert record.advance_expiry(0, 2000, known) == 0
-    assert 5001 not in record.frames
+    assert record.advance_expiry(0, 2000) == 0
     assert len(record.frames.bounds) == 130
     assert 10 not in record.frames
 

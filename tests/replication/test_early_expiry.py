@@ -3,11 +3,10 @@
 import pytest
 
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
-from polefuse.replication.history.retention import ServiceRecord
+from polefuse.replication.history.service_record import ServiceRecord
 from polefuse.replication.interface import ReadStatus
 from polefuse.simulation.schedules.checkers import check_read_statuses, index_first_deliveries
 from polefuse.simulation.schedules.trace import get_frame
-from polefuse.storage.frame_set import FrameSet
 from tests.support.replication.clock_steps import build_steps
 from tests.support.replication.recovery import build_cluster, read_frame
 
@@ -49,4 +48,4 @@ def test_read_before_the_replica_follows_a_step_expires_no_frame_early(step_s):
 
 def test_frames_after_the_local_clock_do_not_count_towards_retention():
     record = ServiceRecord([0, 108])
-    assert record.advance_expiry(0, RETENTION_FRAMES, FrameSet(), current_frame=99) == 49
+    assert record.advance_expiry(0, RETENTION_FRAMES, current_frame=99) == 49

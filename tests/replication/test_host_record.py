@@ -1,5 +1,7 @@
 """A machine recognizes a snapshot of its volume, whichever directories have run on it since."""
 
+import os
+import threading
 import time
 
 import pytest
@@ -12,11 +14,12 @@ from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.replica_directory import IDENTITY_FILE_NAME
 from polefuse.storage.requests import LoadVotes, LossRecord, WriteVotes
 from tests.support.replication.replica_directory import build_checkpoint
+from tests.support.server.disk_queue import build_vote
 
 
-def run_replica(disk, *requests, current_frame=0):
+def run_replica(disk, *requests):
     """Return the completion of the start. A checkpoint with the epochs follows it."""
-    requests = [LoadVotes(current_frame), build_checkpoint(), *requests]
+    requests = [LoadVotes(), build_checkpoint(), *requests]
     return Storage(disk).execute_requests(requests)[0]
 
 
@@ -72,14 +75,6 @@ def test_confirmations_outlast_a_directory_that_does_not_know_them():
     assert run_replica(disk).host_confirmations == [(50, 0)]
 
 
-def test_new_host_record_vouches_for_no_earlier_frame():
-    disk = MemoryDisk()
-    run_replica(disk)
-    disk.write_host_record(b"")
-    assert run_replica(disk, current_frame=700).host_first_frame == MAX_FRAME
-    assert run_replica(disk, current_frame=900).host_first_frame == 700
-
-
 def test_recognized_snapshot_gets_a_new_change_time_on_a_real_disk(tmp_path):
     path = tmp_path / "sector"
     disk = LocalFileSystem(path, HostRecordFile(tmp_path / "host"))
@@ -92,3 +87,26 @@ def test_recognized_snapshot_gets_a_new_change_time_on_a_real_disk(tmp_path):
     time.sleep(0.02)  # File times advance once per kernel tick.
     assert [run_replica(disk).is_copy for _ in range(2)] == [True, False]
     assert disk.get_times(IDENTITY_FILE_NAME) != times
+
+
+def test_frozen_host_volume_blocks_no_vote(tmp_path, monkeypatch):
+    path, thawed, write = tmp_path / "host", threading.Event(), os.write
+    storage = Storage(LocalFileSystem(tmp_path / "sector", host_file := HostRecordFile(path)))
+    storage.execute_requests([LoadVotes(), build_checkpoint(), WriteVotes([build_vote(1, 100)])])
+    writers = []
+
+    def write_after_thaw(descriptor, data):
+        writers.append(threading.get_ident())
+        thawed.wait(30)
+        return write(descriptor, data)
+
+    monkeypatch.setattr("polefuse.storage.host_record.os.write", write_after_thaw)
+    previous = path.read_bytes()
+    while not writers:
+        storage.execute_requests([WriteVotes([build_vote(2, 100)])])
+    [completion] = storage.execute_requests([WriteVotes([build_vote(3, 100)])])
+    assert completion.error is None and path.read_bytes() == previous
+    assert threading.get_ident() not in writers
+    thawed.set()
+    host_file._executor.shutdown()
+    assert HostRecordFile(path).read_content().startswith(host_file.read_content())

@@ -6,11 +6,11 @@ from polefuse.constants import SECOND_NS
 from polefuse.replication.history.repair import HistoryCopier
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.membership.group_view import MutableMembership
-from polefuse.replication.recovery.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, AccidentKind
 from polefuse.simulation.schedules.checkers import check_agreement, index_first_deliveries
 from polefuse.simulation.schedules.compound_accidents import generate_compound_accident
+from polefuse.simulation.schedules.environment import ObservedDisk
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
 from polefuse.simulation.schedules.trace import get_frame
 from tests.support.replication.clock_steps import (
@@ -19,9 +19,13 @@ from tests.support.replication.clock_steps import (
     restore_site,
     take_backups,
 )
-from tests.support.replication.recovery import build_cluster, corrupt_outcome, read_frame
+from tests.support.replication.recovery import (
+    build_cluster,
+    corrupt_outcome,
+    read_frame,
+    run_cluster,
+)
 from tests.support.replication.scripted_schedules import build_change, build_fault
-from tests.support.replication.site_changes import accept_losses
 
 NODES = (0, 1, 2)
 
@@ -72,6 +76,14 @@ def test_corrupt_record_and_a_lost_disk_change_no_result():
         pytest.param(71000169, id="a member remembers that the frame was served"),
         pytest.param(71000877, id="all nodes are back while the frame is live"),
         pytest.param(84004605, id="a proposal arrives while its round waits for a witness"),
+        pytest.param(225, id="a lone vote lies beside erased frames"),
+        *(pytest.param(seed, id=f"grants pause briefly: {seed}") for seed in (639, 1671, 2601)),
+        *(
+            pytest.param(seed, id=f"a member remembers later writes: {seed}")
+            for seed in (8193, 71000007, 71000565, 84002067)
+        ),
+        *(pytest.param(seed, id=f"back within 1 s: {seed}") for seed in (84000171, 84000297)),
+        pytest.param(93001053, id="the third member is cut off just after the snapshots"),
     ],
 )
 def test_unmarked_snapshots_give_no_frame_another_outcome(seed):
@@ -193,13 +205,12 @@ def test_repeated_restore_keeps_the_frames_of_a_former_member(monkeypatch):
     assert [read_frame(cluster, node, frame).outcomes for node in (0, 1, 3)] == [[outcome]] * 3
 
 
-@pytest.mark.parametrize("remedy", ["disk", "restore"])
-def test_results_of_a_replacement_disk_are_not_declared_lost_without_a_restore(remedy):
+def test_results_of_a_replacement_disk_read_as_lost_until_a_disk_with_them_returns():
     cluster = build_cluster(
         build_fault(3, 11, FaultKind.ISOLATE, 2),
         build_fault(5, 1, FaultKind.CRASH, 0, disk=DiskState.EMPTY),
         *(build_fault(13, 1, FaultKind.CRASH, node) for node in (0, 1)),
-        *([build_fault(71, 1, FaultKind.CRASH, 1)] if remedy == "disk" else []),
+        build_fault(31, 1, FaultKind.CRASH, 1),
         is_single_fault=False,
     )
     run_until(cluster, 5.5)
@@ -211,35 +222,15 @@ def test_results_of_a_replacement_disk_are_not_declared_lost_without_a_restore(r
     cluster.disks[0].roll_back_machine(original)
     cluster.disks[0].get_times = lambda _: fingerprint
     cluster.disks[1].restore_snapshot({})
-    run_until(cluster, 60)
-    assert {read_frame(cluster, 2, frame).status for frame in outcomes} == {ReadStatus.UNKNOWN}
-    for process in cluster.processes.values():
-        assert process.get_status().is_ready
-        assert process.get_status().uncertain_frame_count >= len(outcomes)
-    run_until(cluster, 71.5)
-    if remedy == "disk":
-        cluster.disks[1].restore_snapshot(witness_files)
-    else:
-        accept_losses(cluster)
-    run_until(cluster, 85)
+    run_until(cluster, 24)
+    assert {read_frame(cluster, 2, frame).status for frame in outcomes} == {ReadStatus.LOST}
+    run_until(cluster, 31.5)
+    cluster.disks[1].restore_snapshot(witness_files)
+    run_until(cluster, 45)
     for frame, outcome in outcomes.items():
-        answer = read_frame(cluster, 2, frame)
-        assert (
-            answer.outcomes == [outcome] if remedy == "disk" else answer.status is ReadStatus.LOST
-        )
-    accept_losses(cluster)  # A copy of a disk does not settle the frames after its last result.
-    run_until(cluster, 100)
+        assert read_frame(cluster, 2, frame).outcomes == [outcome]
     for process in cluster.processes.values():
         assert process.get_status().missing_frame_count == 0
-
-
-def test_lone_vote_beside_erased_frames_replaces_no_result():
-    assert check_seed(225, ScheduleKind.COMPOUND)[0] == {}
-
-
-@pytest.mark.parametrize("seed", [639, 1671, 2601])
-def test_brief_interruption_of_grants_confirms_no_longer_outage(seed):
-    assert check_seed(seed, ScheduleKind.COMPOUND)[0] == {}
 
 
 def test_reads_continue_after_a_delayed_heartbeat_of_replacement_disks():
@@ -248,38 +239,16 @@ def test_reads_continue_after_a_delayed_heartbeat_of_replacement_disks():
 
 def test_replica_that_learns_of_its_replacement_is_not_ready(monkeypatch):
     monkeypatch.setattr(MutableMembership, "is_heartbeat_obsolete", lambda *_: False)
-    cluster, states = AccidentCluster(generate_compound_accident(579)), set()
+    cluster, states = AccidentCluster(generate_compound_accident(531)), set()
     for index in range(120, 150):
         run_until(cluster, index / 10)
-        status = cluster.processes[1].get_status()
+        status = cluster.processes[2].get_status()
         states.add((status.is_ready, status.is_confirmed))
     assert (False, False) in states and (True, False) not in states
 
 
-@pytest.mark.parametrize("seed", [8193, 71000007, 71000565, 84002067])
-def test_unmarked_snapshots_whose_later_writes_a_member_remembers_change_no_result(seed):
-    assert check_seed(seed, ScheduleKind.COMPOUND)[0] == {}
-
-
-def test_original_disks_that_return_do_not_count_as_rolled_back(monkeypatch):
-    has_majority_rollback, answers = OutageWitnesses.has_majority_rollback, []
-
-    def record_answer(*arguments):
-        answers.append(has_majority_rollback(*arguments))
-        return answers[-1]
-
-    monkeypatch.setattr(OutageWitnesses, "has_majority_rollback", record_answer)
-    for seed in (18, 42, 72, 90):
-        assert check_seed(seed, ScheduleKind.ACCIDENT)[0] == {}
-    assert set(answers) == {False}
-
-
 @pytest.mark.parametrize("restarted_nodes", [(), (0,), (0, 1), (1, 1)])
-def test_later_restarts_hide_no_rollback_from_the_member_that_remembers_it(
-    restarted_nodes, monkeypatch
-):
-    # The poles restart, so only the kernels can confirm an outage.
-    monkeypatch.setattr(OutageWitnesses, "add_ungranted_range", lambda *_: None)
+def test_later_restarts_turn_no_rollback_into_an_outage(restarted_nodes):
     crashes = tuple(build_fault(16, 1, FaultKind.CRASH, node) for node in (0, 1))
     faults = [build_fault(12, 20, FaultKind.CRASH, 2), *crashes]
     for index, node in enumerate(restarted_nodes):
@@ -295,3 +264,84 @@ def test_later_restarts_hide_no_rollback_from_the_member_that_remembers_it(
     run_until(cluster, 60)
     assert list(check_agreement(cluster.environment.trace)) == []
     assert read_frame(cluster, 1, frame).status is ReadStatus.LOST
+
+
+@pytest.mark.parametrize("empty_node", [None, *NODES])
+@pytest.mark.parametrize("failure_s", [8, 8.03, 8.06, 8.09, 8.12, 8.15])
+def test_power_failure_loses_no_result_unless_only_its_proposer_has_it(empty_node, failure_s):
+    disks = {
+        node: DiskState.EMPTY if node == empty_node else DiskState.POWER_LOSS for node in NODES
+    }
+    faults = [build_fault(failure_s, 1, FaultKind.CRASH, node, disk=disks[node]) for node in NODES]
+    cluster = build_cluster(*faults, is_single_fault=False)
+    run_until(cluster, failure_s)
+    outcomes, trace = list_outcomes(cluster, 6, 9), cluster.environment.trace
+    newest = index_first_deliveries(trace)[max(outcomes)].decision
+    if empty_node in trace.sync_times_ns[newest.outcome].keys() - {newest.author.node}:
+        del outcomes[newest.frame]
+    run_cluster(cluster)
+    for frame, outcome in outcomes.items():
+        assert read_frame(cluster, frame % len(NODES), frame).outcomes == [outcome]
+
+
+def test_last_result_returns_with_a_volume_that_was_not_mounted_after_a_power_failure():
+    faults = *build_restart(8.05), build_fault(20, 1, FaultKind.CRASH, 2)
+    cluster = build_cluster(*faults, is_single_fault=False)
+    run_until(cluster, 8.5)
+    frame, outcome = max(list_outcomes(cluster, 7, 9).items())
+    assert cluster.environment.trace.sync_times_ns[outcome].keys() == {0, 2}
+    original, cluster.disks[2] = cluster.disks[2], ObservedDisk(cluster.environment, 2)
+    run_until(cluster, 19)
+    assert read_frame(cluster, 0, frame).status is ReadStatus.LOST
+    run_until(cluster, 20.5)
+    cluster.disks[2] = original
+    run_until(cluster, 27)
+    assert [read_frame(cluster, node, frame).outcomes for node in NODES] == [[outcome]] * 3
+
+
+@pytest.mark.parametrize("running_disk", ["intact", "empty", "copies"])
+@pytest.mark.parametrize("absent_node", NODES)
+def test_restore_without_a_member_resumes_after_a_blackout(absent_node, running_disk):
+    faults = [
+        build_fault(8, 30 if node == absent_node else 1, FaultKind.CRASH, node) for node in NODES
+    ]
+    cluster = build_cluster(*faults, is_single_fault=False)
+    backups, nodes = take_backups(cluster, 8.5), sorted({*NODES} - {absent_node})
+    outcomes = list_outcomes(cluster, 2, 5.5)
+    install_backup(cluster, 8.5, absent_node, {})
+    if running_disk != "intact":
+        install_backup(
+            cluster, 8.5, nodes[0], backups[nodes[0]] if running_disk == "copies" else {}
+        )
+    if running_disk == "copies":
+        install_backup(cluster, 8.5, nodes[1], backups[nodes[1]])
+    for index in range(8):
+        restore_site(cluster, 12 + index / 2, step_s=5, absent_nodes=(absent_node,))
+    assert cluster.processes[nodes[0]].get_status().is_ready == (running_disk == "intact")
+    for index in range(12):
+        restore_site(cluster, 16 + index / 2, absent_nodes=(absent_node,))
+    for time_s in (24, 50):
+        run_until(cluster, time_s)
+        for node, process in cluster.processes.items():
+            status = process.get_status()
+            assert status.is_ready and status.missing_frame_count == 0
+            assert read_frame(cluster, node, get_frame(9 * SECOND_NS)).status is ReadStatus.LOST
+            for frame, outcome in list(outcomes.items())[::10]:
+                assert read_frame(cluster, node, frame).outcomes == [outcome]
+    assert len(cluster.processes) == 3
+    assert list(check_agreement(cluster.environment.trace)) == []
+
+
+def test_chown_of_all_data_directories_waits_for_a_restore_that_loses_no_result():
+    cluster = build_cluster(*build_restart(5), is_single_fault=False)
+    for node, backup in enumerate(take_backups(cluster, 5.5)):
+        install_backup(cluster, 5.5, node, backup)  # Only the change times differ.
+    run_until(cluster, 20)
+    outcomes = list_outcomes(cluster, 2, 20)
+    assert max(outcomes) <= get_frame(5 * SECOND_NS)
+    assert "site restore" in cluster.processes[0].get_status().unready_reason
+    for index in range(10):
+        restore_site(cluster, 20 + index / 2)
+    assert cluster.processes[0].get_status().is_ready
+    for frame, outcome in outcomes.items():
+        assert read_frame(cluster, frame % len(NODES), frame).outcomes == [outcome]

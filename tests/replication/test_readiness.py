@@ -28,3 +28,11 @@ def test_only_members_of_the_epoch_in_force_are_ready():
     assert "no vote" in joining.unready_reason
     assert get_status_at(cluster, 7, 2).is_ready
     assert get_status_at(cluster, 20, 3).is_ready
+
+
+def test_intact_directory_is_never_called_empty_during_a_restart():
+    faults = [build_fault(3, 1, FaultKind.CRASH, node) for node in range(3)]
+    cluster = build_cluster(*faults, is_single_fault=False)
+    reasons = [get_status_at(cluster, 4 + index / 1000, 0).unready_reason for index in range(900)]
+    assert reasons[0] == "it has not yet read its data directory" and reasons[-1] is None
+    assert not any("empty" in reason for reason in reasons if reason)

@@ -96,12 +96,16 @@ def test_stale_replica_and_unaware_replica_cannot_overwrite_a_delivered_frame():
     assert_on_time(run_cluster(cluster), 7, 12)
 
 
-def test_outage_of_days_is_filled_in_seconds_and_a_few_kilobytes():
+@pytest.mark.parametrize(
+    ("kind", "outcomes"), [(FaultKind.CRASH, []), (FaultKind.PAUSE, [OUTAGE_OUTCOME])]
+)
+def test_outage_of_days_is_filled_in_seconds_and_a_few_kilobytes(kind, outcomes):
     resume_s = 3 + 5 * DAY_S
-    faults = [build_fault(3, resume_s - 3, FaultKind.CRASH, node) for node in range(3)]
+    faults = [build_fault(3, resume_s - 3, kind, node) for node in range(3)]
     cluster = build_cluster(*faults, is_single_fault=False)
     assert get_status_at(cluster, resume_s + 2, 2).missing_frame_count == 0
-    assert read_frame(cluster, 2, get_frame(DAY_S * SECOND_NS)).outcomes == [OUTAGE_OUTCOME]
+    answer = read_frame(cluster, 2, get_frame(DAY_S * SECOND_NS))
+    assert answer.outcomes == outcomes and answer.status is not ReadStatus.UNKNOWN
     files = cluster.disks[2].take_snapshot()
     # Zeros pad each vote to the end of a disk block, however long the outage was.
     votes = [re.sub(b"\0{256,}", b"", files.pop(name)) for name in VOTE_FILE_NAMES]

@@ -35,6 +35,10 @@ def test_random_schedules_keep_the_promises(first_seed):
     [
         pytest.param(9107800, id="standby founds just before a capture"),
         pytest.param(50014093, id="a vote file and the identity file have corrupt headers"),
+        *(
+            pytest.param(seed, id=f"an epoch is learned late: {seed}")
+            for seed in (27100444, 27100213, 27100877, 5550720, 27102292)
+        ),
         pytest.param(9121123, id="corrupt frame has expired only on the peers"),
         *(
             pytest.param(seed, id=f"only the voters learn a frame before a new member owns: {seed}")
@@ -91,7 +95,7 @@ def test_planted_fault_is_found(name, monkeypatch):
     fault = PLANTED_FAULTS[name]
     with monkeypatch.context() as patch:
         fault.apply(patch)
-        schedules = map(fault.get_schedule, range(500))
+        schedules = map(fault.get_schedule, range(fault.first_index, 500))
         schedule = next(item for item in schedules if fault.checker in check_schedule(item))
     assert check_schedule(schedule) == {}
 

@@ -7,21 +7,19 @@ from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.limits import EPOCH_HORIZON_FRAMES
 from polefuse.replication.membership.epochs import EpochList
-from polefuse.replication.recovery.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.checkers import (
-    check_agreement,
     find_violations,
     index_first_deliveries,
 )
+from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind
 from polefuse.simulation.schedules.trace import FIRST_FRAME, get_frame
 from polefuse.storage.values import Configuration, Epoch
 from tests.support.replication.clock_steps import build_restart
 from tests.support.replication.recovery import build_cluster, get_status_at, read_frame, run_cluster
-from tests.support.replication.scripted_schedules import build_change, build_fault
+from tests.support.replication.scripted_schedules import FORGOTTEN_EPOCH, build_change, build_fault
 from tests.support.replication.site_changes import (
     accept_losses,
-    build_cluster_that_forgets_an_epoch,
 )
 from tests.support.simulation.virtual_run import compute_report
 
@@ -61,9 +59,7 @@ def test_two_nodes_resume_after_a_crash_during_a_site_change(members, down_node,
         run_cluster(cluster)
 
 
-def test_restart_during_a_move_without_a_witness_resumes_within_seconds(monkeypatch):
-    # Poles of 0.1.0 and rebooted poles do not report their last grant.
-    monkeypatch.setattr(OutageWitnesses, "add_ungranted_range", lambda *_: None)
+def test_restart_during_a_move_resumes_within_seconds():
     for offset_ms in range(0, 2000, 200):
         stop_s, changes = 4 + offset_ms / 1000, (build_change(4, (3, 1, 2)),)
         cluster = build_cluster(*build_restart(stop_s), changes=changes, is_single_fault=False)
@@ -111,22 +107,19 @@ def test_change_of_members_waits_for_all_of_them():
 
 
 def test_forgotten_epoch_applies_only_after_the_grants_of_the_previous_one_have_ended():
-    cluster = build_cluster_that_forgets_an_epoch()
+    cluster = Cluster(FORGOTTEN_EPOCH)
     trace = cluster.run_schedule()
     plans = {item.decision.frame: item.decision.plan for item in trace.deliveries if item.node == 2}
-    old_frame = max(frame for frame, plan in plans.items() if plan == b"1")
+    old_frame = max(frame for frame, plan in plans.items() if plan.endswith(b"1"))
     assert old_frame > get_frame(10 * SECOND_NS)
-    new_frames = (item.decision.frame for item in trace.deliveries if item.decision.plan == b"2")
+    new_frames = (
+        item.decision.frame for item in trace.deliveries if item.decision.plan.endswith(b"2")
+    )
     assert min(item for item in new_frames if item > old_frame) > old_frame + EPOCH_HORIZON_FRAMES
     for process in cluster.processes.values():
         assert process.replica.get_verified_epoch(old_frame) is None
-    # tests/known_issues/test_epochs.py shows that plans and revisions differ. Nothing else may.
-    assert find_violations(trace).keys() <= {"check_agreement"}
-    trace.deliveries[:] = [
-        item._replace(revision=0, decision=replace(item.decision, plan=b""))
-        for item in trace.deliveries
-    ]
-    assert list(check_agreement(trace)) == []
+    assert any(item.revision < item.decided_revision for item in trace.deliveries)
+    assert find_violations(trace) == {}
 
 
 def test_equally_many_epochs_do_not_include_other_ones():

@@ -314,9 +314,9 @@ def test_changed_or_truncated_record_is_detected(payload, position, mask):
 def test_newer_storage_format_is_refused_and_kept():
     disk = MemoryDisk()
     disk.append(
-        "votes-1.data", b"\x04\x01\0\0\0" + zlib.crc32(b"x", 4).to_bytes(4, "little") + b"x"
+        "votes-1.data", b"\x05\x01\0\0\0" + zlib.crc32(b"x", 5).to_bytes(4, "little") + b"x"
     )
-    with pytest.raises(InputError, match="storage format 4"):
+    with pytest.raises(InputError, match="storage format 5"):
         load_records(disk)
     assert count_bytes(disk) == 10
 

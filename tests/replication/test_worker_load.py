@@ -102,3 +102,15 @@ def test_first_takeover_selects_cheaper_plans_if_the_failover_needs_them(
     driver = LoadDriver(utilization)
     driver.load.record_takeover(driver.now_ns)
     assert driver.load.level == expected_level
+
+
+@pytest.mark.parametrize(
+    ("gap_ms", "runnable_share", "is_pause"),
+    [(150, 0, False), (600, 0.1, True), (600, 0.9, False), (1500, 1, True)],
+)
+def test_gap_is_a_pause_unless_the_worker_was_runnable(gap_ms, runnable_share, is_pause):
+    load = WorkerLoad(lambda now_ns: round(runnable_share * now_ns))
+    start_ns, stop_ns = 1000 * MILLISECOND_NS, (1000 + gap_ms) * MILLISECOND_NS
+    load.record_work(start_ns, start_ns)
+    load.record_work(start_ns, stop_ns)
+    assert (load.find_pause_ns(stop_ns) == (start_ns, stop_ns)) == is_pause

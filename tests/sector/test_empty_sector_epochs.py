@@ -36,18 +36,18 @@ def test_upgraded_empty_sector_has_no_outage_rows(monkeypatch, change_count):
             intersections=cluster.all_intersections[:1], removed_intersection_ids=ids
         )
     cluster.run_frames(50)
-    cluster.replicas.clear()
+    paused = [cluster.replicas.pop(node) for node in range(3)]
     cluster.run_frames(30)
     frames = range(cluster.frame - 20, cluster.frame)
-    # The outage is filled only once node 2 has returned.
-    for node in (0, 1):
-        cluster.start_replica(node, disk=cluster.disks[node])
+    # Nodes 0 and 2 witness the outage, which is filled only once node 2 has resumed.
+    cluster.replicas[0] = paused[0]
+    cluster.start_replica(1, disk=cluster.disks[1])
     cluster.run_frames(30)
     for index in range(change_count):
         cluster.change_sector(budget_mbit_s=2.0 + index)
         cluster.run_frames(70)
     assert cluster.get_status(0).replica.revision == cluster.site.revision
-    cluster.start_replica(2, disk=cluster.disks[2])
+    cluster.replicas[2] = paused[2]
     cluster.run_frames(60)
     outcomes = [unpack_outcome(*answer.outcomes) for answer in cluster.read_frames(frames)]
     assert {len(outcome.intersection_ids) for outcome in outcomes} == {0}

@@ -156,8 +156,10 @@ def test_overload_of_two_nodes_is_not_saved_as_an_outage(nodes, cost_factor):
     assert AbstainReason.OVERLOAD in reasons and AbstainReason.OUTAGE not in reasons
 
 
-def test_pause_of_two_busy_nodes_is_saved_as_an_outage():
-    assert pause_two_nodes(13) == {AbstainReason.OUTAGE}
+@pytest.mark.parametrize("frame_count", [6, 10, 13])
+def test_pause_of_two_busy_nodes_is_saved_as_an_outage(frame_count):
+    reasons = pause_two_nodes(frame_count)
+    assert AbstainReason.OUTAGE in reasons and AbstainReason.OVERLOAD not in reasons
 
 
 def test_partition_of_overloaded_nodes_is_saved_as_an_outage():

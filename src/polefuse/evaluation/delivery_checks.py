@@ -29,6 +29,7 @@ class Outcomes(NamedTuple):
     is_expected: Mask
     is_stalled: Mask
     has_multiple_faults: Mask
+    may_be_lost: Mask
     capture_ns: Integers
     expires_ns: Integers
     received_ns: Integers
@@ -79,6 +80,7 @@ def collect_outcomes(records: SectorRecords, deliveries: Columns) -> Outcomes:
         is_expected=scatter_values(frames["result"], True, count),
         is_stalled=scatter_values(frames["result"], frames["subscriber_stalled"], count),
         has_multiple_faults=broadcast_column("multiple_faults"),
+        may_be_lost=broadcast_column("may_be_lost").astype(bool),
         capture_ns=scatter_values(frames["result"], frames["capture_ns"], count),
         expires_ns=broadcast_column("expires_ns"),
         received_ns=received_ns,
@@ -108,8 +110,11 @@ def check_deliveries(outcomes: Outcomes, deliveries: Columns, log: ViolationLog)
     log.add_results("P7", "an abstain has no reason", results[~is_result & ~has_reason])
 
 
-def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> None:
-    """Check P3, and P2 for outcomes that were reread without having been delivered."""
+def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> int:
+    """Check P3, and P2 for outcomes that were reread without having been delivered.
+
+    Return the number of delivered outcomes that read as lost where P3 does not apply.
+    """
     count = len(outcomes.digests)
     found = select_rows(rereads, rereads["http_status"] == _HTTP_OK)
     results = found["result"]
@@ -124,7 +129,10 @@ def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> No
         (rereads["http_status"] == _HTTP_GONE) & (requested_ns < outcomes.expires_ns[results])
     )
     is_denied &= requested_ns > outcomes.received_ns[results]
-    log.add_results("P3", "a replica called a delivered outcome missing", results[is_denied])
+    is_exempt = is_denied & (rereads["http_status"] == _HTTP_GONE) & outcomes.may_be_lost[results]
+    log.add_results(
+        "P3", "a replica called a delivered outcome missing", results[is_denied & ~is_exempt]
+    )
 
     last_result = outcomes.capture_ns.argmax()
     if not outcomes.has_multiple_faults[last_result]:
@@ -136,6 +144,7 @@ def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> No
             NOT_REREAD_DESCRIPTION,
             np.flatnonzero(outcomes.is_received & ~is_reread),
         )
+    return len(np.unique(results[is_exempt]))
 
 
 def check_evidence(records: SectorRecords, outcomes: Outcomes, log: ViolationLog) -> None:

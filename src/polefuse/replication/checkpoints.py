@@ -3,7 +3,7 @@
 from polefuse.replication.consensus.acceptor import Acceptor
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.invariants import fail_invariant
-from polefuse.replication.membership.epochs import EpochList
+from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.recovery.disk_losses import DiskLosses
 from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.requests import (
@@ -17,7 +17,7 @@ from polefuse.storage.requests import (
 
 
 def build_checkpoint(
-    epochs: EpochList, acceptor: Acceptor, learner: Learner, losses: DiskLosses
+    epoch_log: EpochLog, acceptor: Acceptor, learner: Learner, losses: DiskLosses
 ) -> list[LogRecord]:
     """Return the records that replace the vote log. The last one is the manifest."""
     acceptor.prune_votes()
@@ -25,29 +25,29 @@ def build_checkpoint(
     previous = FrameSet(learner.durable_manifest.stored_bounds)
     if omitted_bounds := previous.subtract(FrameSet(manifest.stored_bounds)).bounds:
         fail_invariant(f"a checkpoint omits the frames {omitted_bounds}, whose votes are pruned")
-    epochs_record = epochs.build_record(learner.known)
-    return [epochs_record, losses.record, *acceptor.list_records(), manifest]
+    return [epoch_log.build_record(), losses.record, *acceptor.list_records(), manifest]
 
 
-def restore_records(
+def load_records(
     completion: StorageCompletion,
-    epochs: EpochList,
+    epoch_log: EpochLog,
     acceptor: Acceptor,
     learner: Learner,
     losses: DiskLosses,
 ) -> None:
     """Adopt a checkpoint and the records that follow it."""
+    has_epochs = False
     for record in completion.records:
         if isinstance(record, EpochsRecord):
-            learner.restore_epochs(record)
+            epoch_log.load_record(record)
+            has_epochs = bool(record.epochs)
         elif isinstance(record, ManifestRecord):
-            learner.restore_manifest(record)
+            learner.load_manifest(record)
         elif isinstance(record, LossRecord):
             losses.record = record
         elif not isinstance(record, FingerprintRecord):
-            acceptor.restore_record(record)
-    learner.restore_spans(acceptor.list_accepted_spans())
-    learner.restore_expiry(completion.host_history_id, completion.host_expiry_frame)
+            acceptor.load_record(record)
+    learner.load_spans(acceptor.list_accepted_spans())
     losses.add_confirmations(completion.host_confirmations)
-    if completion.is_copy or not epochs.items:
+    if completion.is_copy or not has_epochs:
         losses.declare_all_votes_lost()

@@ -4,15 +4,16 @@ from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.consensus.acceptor import Acceptor
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.consensus.ownership import Ownership
+from polefuse.replication.history.retention import Retention
 from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.membership.reconfiguration import Reconfigurer
 from polefuse.replication.messages import Echo, Heartbeat, Summary
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.recovery.disk_losses import DiskLosses
 from polefuse.replication.recovery.fence import Fence
-from polefuse.replication.recovery.witnesses import OutageWitnesses
 
 
 class Heartbeats:
@@ -30,7 +31,8 @@ class Heartbeats:
         ownership: Ownership,
         reconfigurer: Reconfigurer,
         losses: DiskLosses,
-        witnesses: OutageWitnesses,
+        epoch_log: EpochLog,
+        retention: Retention,
     ) -> None:
         self._timeline = timeline
         self._membership = membership
@@ -42,7 +44,8 @@ class Heartbeats:
         self._ownership = ownership
         self._reconfigurer = reconfigurer
         self._losses = losses
-        self._witnesses = witnesses
+        self._epoch_log = epoch_log
+        self._retention = retention
         self._was_busy = False  # in the latest summary
 
     @property
@@ -76,21 +79,15 @@ class Heartbeats:
         elif summary.epoch_checksum != self._membership.epochs.checksum:
             self._reconfigurer.send_epochs(node)
         if self._membership.epochs.items:  # Until then, node may hold another history.
-            self._learner.merge_restore(summary.restored_revision)
+            self._epoch_log.merge_restore(summary.restored_revision)
             self._losses.merge_confirmations(summary.losses)
             self._losses.clear_repaired_losses()
-            history_id = self._membership.epochs.history_id
-            self._learner.restore_expiry(history_id, summary.host_expiry_frame)
-            self._learner.merge_stale_frames(summary.stale_bounds)
+            self._epoch_log.merge_stale_frames(summary.stale_bounds)
         if echo is not None and is_fresh:
             self._timeline.clock.add_sample(self._timeline.now, node, summary, echo)
-            step_ns = self._timeline.clock.take_forward_step_ns()
-            if step_ns and self._learner.record_clock_step(step_ns):
-                self.send_heartbeats()  # Reads of the oldest frames need the peers to know of it.
-            if self._membership.epochs.items and self._timeline.clock.is_synchronized:
-                self._witnesses.detect_rollbacks()
-                if self._membership.is_current_member(node, summary):
-                    self._witnesses.confirm_resumptions(summary)
+            self._fence.update_witness_frame()
+            if step_ns := self._timeline.clock.take_forward_step_ns():
+                self._retention.record_clock_step(step_ns)
             # The first decision takes three fenced votes, so all three disks hold the founding
             # epoch, and the sector cannot be founded again.
             if summary.known_bounds or self._learner.known.bounds:
@@ -114,7 +111,7 @@ class Heartbeats:
             group_ns=now.monotonic_ns + clock.offset_ns if clock.is_synchronized else None,
             epoch_checksum=self._membership.epochs.checksum,
             target_checksum=self._reconfigurer.target_checksum,
-            highest_frame=self._fence.highest_frame,
+            highest_frame=max(self._fence.highest_frame, self._membership.epochs.paused_frame),
             fence_frame=self._fence.frame,
             sealed_frame=self._acceptor.get_sealed_frame(),
             known_bounds=self._learner.known.bounds,
@@ -127,13 +124,10 @@ class Heartbeats:
             held_back_ns=clock.get_held_back_ns(now),
             sealed_members=self._acceptor.get_sealed_members(),
             served_bounds=self._learner.service.frames.bounds,
-            witness=self._witnesses.build_report(),
-            host_expiry_frame=self._learner.host_expiry_frame,
             lost_bounds=self._learner.lost.bounds,
             target_revision=self._membership.target.revision,
             target_retention_frames=self._membership.target.retention_frames,
             stale_bounds=self._membership.epochs.stale_frames.bounds,
             restored_revision=restored.revision if restored else 0,
-            withheld_bounds=self._losses.withheld.bounds,
             skipped_bounds=self._learner.service.skipped.bounds,
         )

@@ -42,8 +42,8 @@ class ProposalRequest(NamedTuple):
 class Decision(msgspec.Struct, frozen=True, gc=False):
     """The decided value of frame. plan and next_owner apply to frame + PLAN_LEAD_FRAMES.
 
-    A frame of an outage has an empty plan and no author, and may lack a next_owner. The plan is
-    also empty if its author had not yet learned the epoch of the planned frame.
+    A frame of an outage has an empty plan and no author, and may lack a next_owner. The plan uses
+    the settings that Replica.get_planned_epoch returns.
     """
 
     frame: int
@@ -66,6 +66,8 @@ class Permit(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     current_frame: Annotated[int, msgspec.Meta(ge=0, lt=MAX_FRAME)] | None = None
     # With accepts_loss: the former members that the site still expects to hand over their history.
     retiring_nodes: tuple[int, ...] = ()
+    # With accepts_loss and current_frame: the members that are down, and whose disks never return.
+    absent_nodes: tuple[int, ...] = ()
 
 
 class ReadStatus(Enum):
@@ -75,7 +77,7 @@ class ReadStatus(Enum):
     NOT_YET = "not_yet"  # not captured yet
     BEFORE_START = "before_start"  # before the sector's first frame
     EXPIRED = "expired"
-    LOST = "lost"  # with the disks that held it, before the site was restored
+    LOST = "lost"  # no remaining disk or running process can tell its outcome
     UNKNOWN = "unknown"  # undecided, or no reachable replica holds it; the caller may retry
 
 
@@ -87,7 +89,6 @@ class ReadAnswer(NamedTuple):
     status: ReadStatus
     outcomes: list[bytes]
     stop_frame: int = 0  # with BEFORE_START or LOST, the frames up to it have that status too
-    reason: str = ""  # with UNKNOWN, the cause and its remedy if retrying alone may not help
 
 
 class Effects(msgspec.Struct, gc=False):

@@ -35,6 +35,8 @@ PEER_TIMEOUT_NS: Final = SECOND_NS
 # Assumed only by a replica that restarts and reaches one peer: see Fence.
 CLOCK_ERROR_BOUND_NS: Final = SECOND_NS
 
+# The value of frame f names an owner, whose plan extends to f + PLAN_SCOPE_FRAMES.
+PLAN_SCOPE_FRAMES: Final = PLAN_LEAD_FRAMES + PLAN_HORIZON_FRAMES
 # An epoch that is decided in frame f starts at f + EPOCH_LEAD_FRAMES.
 EPOCH_LEAD_FRAMES: Final = 20
 # After a decided frame, grants and announced centres rely on its epochs for this many frames.
@@ -43,7 +45,7 @@ SEAL_RETRY_FRAMES: Final = 10
 # After late seals, the sealed frame is up to this many frames after the newest owned one.
 MAX_SEAL_LEAD_FRAMES: Final = 2 * ROUND_TIMEOUT_NS // FRAME_PERIOD_NS
 MIN_RETENTION_FRAMES: Final = 30
-assert MIN_RETENTION_FRAMES > EPOCH_LEAD_FRAMES > LIVE_FRAMES + PLAN_HORIZON_FRAMES
+assert MIN_RETENTION_FRAMES > EPOCH_LEAD_FRAMES > LIVE_FRAMES + PLAN_SCOPE_FRAMES
 
 CHECKPOINT_INTERVAL_NS: Final = 10 * SECOND_NS
 # History is written this long before a checkpoint is due, which then follows with few votes.
@@ -67,9 +69,6 @@ COPY_WRITE_BYTES: Final = 512 * 1024
 # A read asks its next source after READ_HEDGE_NS, and fails after READ_TIMEOUT_NS.
 READ_HEDGE_NS: Final = 100 * MILLISECOND_NS
 READ_TIMEOUT_NS: Final = 2 * SECOND_NS
-# For this long after a start, a read waits for the first heartbeat of a confirmed peer.
-PEER_CONTACT_TIMEOUT_NS: Final = 1200 * MILLISECOND_NS
-assert PEER_CONTACT_TIMEOUT_NS + READ_HEDGE_NS < READ_TIMEOUT_NS
 # 64 frames a second, less the wait for periodic work, cover 30 days of history in about 5 days.
 SCRUB_PAUSE_PER_FRAME_NS: Final = SECOND_NS // 64
 # Each batch costs the worker several wake-ups, whatever its size.

@@ -6,7 +6,7 @@ from typing import Final
 import msgspec
 
 from polefuse.storage.requests import NO_LOSSES, AcceptRecord, LossRecord
-from polefuse.storage.values import NO_FRAME, NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
+from polefuse.storage.values import NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -21,6 +21,7 @@ class Prepare(_Message, frozen=True, tag=1):
     start: int
     stop: int
     sealed_groups: tuple[tuple[int, ...], ...] = ()  # of the round's Voters
+    start_revision: int = 0  # of the epoch of start
 
 
 class Promise(_Message, frozen=True, tag=2):
@@ -32,6 +33,9 @@ class Promise(_Message, frozen=True, tag=2):
     accepted: list[AcceptRecord]
     losses: LossRecord = NO_LOSSES  # of the disk that holds the promise
     overload_range: tuple[int, int] = (0, 0)  # from the acceptor's OverloadRecord
+    pause_range: tuple[int, int] = (0, 0)  # likewise
+    incarnation: int = 0  # of the acceptor
+    witness_frame: int = 0  # It reports all its votes on this frame and later ones.
 
 
 class Accept(_Message, frozen=True, tag=20):
@@ -44,6 +48,9 @@ class Accept(_Message, frozen=True, tag=20):
     epoch_count: int = 0  # that the proposer knows
     epoch_checksum: int = 0
     sealed_groups: tuple[tuple[int, ...], ...] = ()  # of the round's Voters
+    start_revision: int = 0  # of the epoch of span
+    promised_incarnations: tuple[int, ...] = ()  # of the promises of phase 1
+    is_witnessed: bool = False  # The proposer is a witness of span, and has accepted it.
 
 
 class Accepted(_Message, frozen=True, tag=21):
@@ -145,19 +152,6 @@ class OwnerHealth(msgspec.Struct, frozen=True, array_like=True, gc=False):
     round_trips_ns: list[int]  # to the reachable members
 
 
-class WitnessReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The evidence of a replica's OutageWitnesses."""
-
-    start_frame: int  # its process has run since this frame
-    boot_frame: int  # its machine has not been rolled back since this frame
-    # By a pole's newest granted frame, the latest frame at which it had received no other grant.
-    ungranted_ranges: dict[int, int]
-    restart_bounds: list[int] = []  # of RollbackRecord.restart_gaps; empty while unconfirmed
-    durable_frame: int = NO_FRAME  # the newest served frame in its durable manifest
-    peer_frames: dict[int, int] = {}  # of its RollbackRecord
-    rollback_frames: dict[int, int] = {}  # RollbackRecord.stop_frames
-
-
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The state that a replica reports to all its peers."""
 
@@ -167,7 +161,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     group_ns: int | None  # None until its group clock is synchronized
     epoch_checksum: int  # 0 without epochs
     target_checksum: int
-    highest_frame: int  # that it proposed, voted on or learned
+    highest_frame: int  # that it proposed, voted on or learned, or the end of its pause
     fence_frame: int
     sealed_frame: int | None
     known_bounds: list[int]  # the decided frames that it can supply, and the expired ones
@@ -180,18 +174,15 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     held_back_ns: int | None  # wall_ns minus its anchored clock; None until it is anchored
     sealed_members: tuple[int, ...]  # of the epoch that sealed_frame may decide
     served_bounds: list[int]  # of its ServiceRecord
-    witness: WitnessReport
-    host_expiry_frame: int  # of its Learner
     lost_bounds: list[int]  # the known frames that it has stored with LOST_OUTCOME
     target_revision: int
     target_retention_frames: int
     stale_bounds: list[int] = []  # of EpochList.stale_frames
     restored_revision: int = 0  # of EpochList.restored_target, while it is pending
-    withheld_bounds: list[int] = []  # of DiskLosses.withheld
     skipped_bounds: list[int] = []  # of its ServiceRecord
 
 
-class Heartbeat(_Message, frozen=True, tag=19):
+class Heartbeat(_Message, frozen=True, tag=23):
     """A periodic Summary."""
 
     summary: Summary

@@ -7,12 +7,12 @@ import msgspec
 
 from polefuse.constants import FRAME_PERIOD_NS, PLAN_LEAD_FRAMES
 from polefuse.replication import messages
-from polefuse.replication.checkpoints import build_checkpoint, restore_records
-from polefuse.replication.clock.host_clock import HostClock
+from polefuse.replication.checkpoints import build_checkpoint, load_records
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.clock.timing import DISTANT_ROUND_TRIP_NS, FrameTiming
 from polefuse.replication.consensus.acceptor import Acceptor
 from polefuse.replication.consensus.commits import CommitReceiver
+from polefuse.replication.consensus.decision_stream import DecisionStream
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.consensus.outages import OutageFiller
 from polefuse.replication.consensus.ownership import Ownership
@@ -22,9 +22,11 @@ from polefuse.replication.consensus.vote_writer import VoteWriter
 from polefuse.replication.heartbeats import Heartbeats
 from polefuse.replication.history.reader import Reader
 from polefuse.replication.history.repair import HistoryCopier, Scrubber
+from polefuse.replication.history.retention import Retention
 from polefuse.replication.history.segment_copier import SegmentCopier
 from polefuse.replication.history.sources import HistorySources
-from polefuse.replication.interface import Effects, Instant, Permit, ReplicaStatus
+from polefuse.replication.history.writer import HistoryWriter
+from polefuse.replication.interface import Decision, Effects, Instant, Permit, ReplicaStatus
 from polefuse.replication.limits import (
     CHECKPOINT_SLACK_NS,
     DISK_RETRY_INTERVAL_NS,
@@ -35,13 +37,13 @@ from polefuse.replication.limits import (
 )
 from polefuse.replication.load.overloads import OverloadRecord
 from polefuse.replication.load.worker_load import WorkerLoad
+from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.epochs import EpochList, get_stored_outage
 from polefuse.replication.membership.group_view import MutableMembership
 from polefuse.replication.membership.reconfiguration import Reconfigurer
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.recovery.disk_losses import DiskLosses
 from polefuse.replication.recovery.fence import Fence
-from polefuse.replication.recovery.witnesses import OutageWitnesses
 from polefuse.replication.status import StatusBuilder
 from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.requests import (
@@ -71,8 +73,8 @@ class Replica:
 
     identity.incarnation must be a new random 63-bit number on every start. A new sector begins at
     site_first_frame, once all members run with the same target, the same Permit and empty disks.
-    The replicas of one worker share worker_load. OutageWitnesses describes pole_timeout_ns,
-    OverloadRecord convert_outage, and EpochList build_outage.
+    The replicas of one worker share worker_load. OverloadRecord describes convert_outage, and
+    EpochList build_outage.
     """
 
     def __init__(
@@ -83,10 +85,8 @@ class Replica:
         target: Configuration,
         now: Instant,
         worker_load: WorkerLoad | None = None,
-        pole_timeout_ns: int = 0,
         convert_outage: Callable[[bytes], bytes] = bytes,
         build_outage: Callable[[Configuration], bytes] = get_stored_outage,
-        host_clock: HostClock | None = None,
     ) -> None:
         self.identity = identity
         self._timeline = timeline = Timeline(phase_ns, now)
@@ -99,22 +99,17 @@ class Replica:
         worker_load = worker_load or WorkerLoad()
         self._fence = fence = Fence(timeline, membership)
         self._writer = writer = VoteWriter(timeline, outbox)
-        self._learner = learner = Learner(
-            timeline, membership, outbox, fence, writer, host_clock or HostClock()
-        )
+        self._learner = learner = Learner(timeline, membership, outbox, fence, writer)
+        self._stream = stream = DecisionStream(timeline, membership, outbox, learner)
+        self._epoch_log = epoch_log = EpochLog(timeline, membership, fence, writer, learner)
+        self._retention = retention = Retention(timeline, membership, outbox, learner)
         self._losses = losses = DiskLosses(timeline, membership, writer, learner.damaged)
         self._overloads = OverloadRecord(timeline, membership, worker_load, convert_outage)
         self._acceptor = acceptor = Acceptor(
             timeline, membership, outbox, fence, learner, writer, losses, self._overloads
         )
-        self._witnesses = OutageWitnesses(
-            timeline,
-            membership,
-            learner,
-            self._overloads,
-            losses,
-            acceptor.list_seals,
-            pole_timeout_ns,
+        self._history = HistoryWriter(
+            timeline, membership, outbox, fence, writer, learner, acceptor
         )
         self._proposer = proposer = Proposer(
             timeline,
@@ -123,7 +118,8 @@ class Replica:
             fence,
             learner.damaged,
             losses,
-            self._witnesses,
+            self._overloads,
+            self._accept_locally,
             self._learn_span,
             acceptor.find_voters,
             acceptor.list_seals,
@@ -131,9 +127,19 @@ class Replica:
         self._timing = timing = FrameTiming(membership, worker_load)
         self._outages = OutageFiller(timeline, membership, learner, proposer)
         self._ownership = ownership = Ownership(timeline, membership, outbox, timing, worker_load)
-        self._takeovers = TakeoverScheduler(timeline, membership, outbox, learner, proposer, timing)
+        self._takeovers = TakeoverScheduler(
+            timeline, membership, outbox, learner, stream, epoch_log, proposer, timing
+        )
         self._reconfigurer = reconfigurer = Reconfigurer(
-            membership, outbox, fence, learner, losses, site_first_frame
+            timeline,
+            membership,
+            outbox,
+            fence,
+            learner,
+            stream,
+            epoch_log,
+            losses,
+            site_first_frame,
         )
         self._heartbeats = Heartbeats(
             timeline,
@@ -146,10 +152,13 @@ class Replica:
             ownership,
             reconfigurer,
             losses,
-            self._witnesses,
+            epoch_log,
+            retention,
         )
         self._sources = sources = HistorySources(timeline, membership, outbox, fence, learner)
-        self._reader = Reader(timeline, membership, outbox, fence, learner, sources, losses)
+        self._reader = Reader(
+            timeline, membership, outbox, fence, learner, sources, losses, retention
+        )
         self._segments = segments = SegmentCopier(timeline, membership, outbox, learner)
         self._copier = HistoryCopier(
             timeline, membership, outbox, worker_load, learner, sources, segments
@@ -206,7 +215,7 @@ class Replica:
             if now.monotonic_ns >= self._early_tick_ns and not request.is_deferrable:
                 self._run_periodic_work()
         elif isinstance(request, WriteHistory):
-            self._learner.complete_write(request, completion.error)
+            self._history.complete_write(request, completion.error)
             if completion.error is not None:
                 self._sources.verify_segments(request.entries)
             self._acceptor.prune_votes()
@@ -221,7 +230,7 @@ class Replica:
         elif isinstance(request, FetchSegment | InstallSegment):
             self._segments.complete_request(request, completion)
         elif isinstance(request, LoadVotes):
-            self._restore_state(completion)
+            self._load_state(completion)
         self._finish_input()
 
     def handle_timer(self, now: Instant) -> None:
@@ -257,10 +266,6 @@ class Replica:
     def set_can_own(self, can_own: bool) -> None:
         """Without can_own, this replica owns frames only if no other one can."""
         self._ownership.can_own = can_own
-
-    def add_ungranted_range(self, granted_frame: int, frame: int) -> None:
-        """State that at frame, the newest grant that a pole had received was for granted_frame."""
-        self._witnesses.add_ungranted_range(granted_frame, frame)
 
     def observe_pole_clock(self, pole: int, frame: int, monotonic_ns: int, pole_count: int) -> None:
         """State that pole, one of pole_count, was in frame by the time it took from the group."""
@@ -347,7 +352,13 @@ class Replica:
         An epoch that is learned late does not replace the one that a recent decision has used.
         """
         if span := self._learner.cache.get(frame):
-            return self._membership.epochs.find_assumed_epoch(span)
+            return self._membership.epochs.find_assumed_epoch(span, frame)
+        return self._membership.epochs.get_epoch(frame)
+
+    def get_planned_epoch(self, decision: Decision, frame: int) -> Epoch | None:
+        """Return the epoch whose settings the plan of the recent decision uses for frame."""
+        if span := self._learner.cache.get(decision.frame):
+            return self._membership.epochs.find_assumed_epoch(span, frame)
         return self._membership.epochs.get_epoch(frame)
 
     def get_decided_revision(self, frame: int) -> int:
@@ -357,7 +368,7 @@ class Replica:
     def get_verified_epoch(self, frame: int) -> Epoch | None:
         """Return the part of the epoch of frame whose results are known to use it."""
         epoch, stale_frames = self.get_epoch(frame), self._membership.epochs.stale_frames
-        first_frame = max([self._learner.verified_frame, *stale_frames.bounds])
+        first_frame = max([self._stream.verified_frame, *stale_frames.bounds])
         if epoch is None or frame < first_frame:
             return None
         return Epoch(max(epoch.first_frame, first_frame), epoch.configuration)
@@ -399,6 +410,10 @@ class Replica:
             or any(summary.health.are_peers_ready for summary in summaries)
         )
 
+    def was_paused(self, frame: int) -> bool:
+        """Return whether this replica, or a peer that has promised since, was paused at frame."""
+        return self._overloads.has_pause(frame, frame + 1)
+
     def has_busy_peer(self, frame: int, nodes: tuple[int, ...]) -> bool:
         """Return whether one of nodes needs cheaper plans at frame, after its warm-up."""
         return any(
@@ -409,7 +424,7 @@ class Replica:
     def get_status(self, now: Instant) -> ReplicaStatus:
         """Return a snapshot for health checks and metrics."""
         self._timeline.now = now
-        return self._status.build_status(self.is_ready, self._foreign_nodes)
+        return self._status.build_status(self._is_loaded, self.is_ready, self._foreign_nodes)
 
     def _finish_input(self) -> None:
         """Deliver this replica's messages to itself, start or end rounds, and set the deadline."""
@@ -434,18 +449,15 @@ class Replica:
         self._deadline_ns = min(takeovers.deadline_ns, round_ns, self._tick_ns, history_ns)
 
     def _load_votes(self) -> None:
-        self._outbox.effects.storage_requests.append(LoadVotes(self._timeline.get_current_frame()))
+        self._outbox.effects.storage_requests.append(LoadVotes())
 
-    def _restore_state(self, completion: StorageCompletion) -> None:
+    def _load_state(self, completion: StorageCompletion) -> None:
         self._writer.error = completion.error
         if completion.error is not None:
             self._tick_ns = self._timeline.now.monotonic_ns + DISK_RETRY_INTERVAL_NS
             return
-        restore_records(
-            completion, self._membership.epochs, self._acceptor, self._learner, self._losses
-        )
+        load_records(completion, self._epoch_log, self._acceptor, self._learner, self._losses)
         self._sources.corrupt_record_count += completion.corrupt_record_count
-        self._witnesses.host_first_frame = completion.host_first_frame
         self._membership.had_history = completion.host_history_id != NO_HISTORY
         self._is_loaded = True
         self._write_checkpoint()
@@ -464,10 +476,10 @@ class Replica:
         self._tick_ns = self._early_tick_ns + self.is_ready * HEARTBEAT_SLACK_NS
         if self.is_ready:
             self._timeline.clock.anchor_clock(self._timeline.now)
-        learner.advance_expiry()
-        learner.delete_expired_history()
-        learner.flush_history()
-        learner.save_logged_frames()
+        self._retention.advance_expiry()
+        self._retention.delete_expired_history()
+        self._history.flush_history()
+        self._writer.flush_manifest()
         if self._timeline.now.monotonic_ns >= self._writer.checkpoint_ns:
             self._write_checkpoint()
         self._stream_decisions()
@@ -477,7 +489,6 @@ class Replica:
         self._ownership.assess_members()
         self._overloads.update_state()
         self._takeovers.discard_past_frames()
-        self._witnesses.discard_decided_frames()
         self._takeovers.reset_deadline()
         if self._timeline.clock.is_synchronized and not learner.is_backlogged:
             self._outages.fill_outages(self._acceptor.get_sealed_frame())
@@ -487,9 +498,7 @@ class Replica:
         self._heartbeats.send_heartbeats()
 
     def _write_checkpoint(self) -> None:
-        records = build_checkpoint(
-            self._membership.epochs, self._acceptor, self._learner, self._losses
-        )
+        records = build_checkpoint(self._epoch_log, self._acceptor, self._learner, self._losses)
         self._writer.write_checkpoint(records)
 
     def _receive_heartbeat(self, node: int, message: messages.Heartbeat) -> None:
@@ -509,7 +518,7 @@ class Replica:
         self._acceptor.receive_prepare(node, message)
 
     def _receive_promise(self, node: int, message: messages.Promise) -> None:
-        self._overloads.peer_ranges[node] = message.overload_range
+        self._overloads.promises[node] = message
         self._proposer.receive_promise(node, message)
         self._takeovers.observe_promise(message)
 
@@ -517,16 +526,20 @@ class Replica:
         self._proposer.receive_reject(node, message)
         self._takeovers.observe_reject(message.start)
 
-    def _receive_accept(self, node: int, message: messages.Accept) -> None:
-        is_own = node == self.identity.node
+    def _accept_locally(self, message: messages.Accept) -> bool:
         # A near peer loses little if the proposer's vote waits for the wake-up by that peer's.
-        is_deferrable = is_own and self._timing.nearest_round_trip_ns < DISTANT_ROUND_TRIP_NS // 4
-        self._acceptor.receive_accept(node, message, is_deferrable)
-        if not is_own:
-            self._observe_request(message.span.start, message.ballot, phase=2)
-            self._commits.observe_accept(message)
-            if self._proposer.rounds:
-                self._takeovers.adopt_proposal(message)
+        is_deferrable = self._timing.nearest_round_trip_ns < DISTANT_ROUND_TRIP_NS // 4
+        return self._acceptor.receive_accept(self.identity.node, message, is_deferrable)
+
+    def _receive_accept(self, node: int, message: messages.Accept) -> None:
+        if node == self.identity.node:
+            self._accept_locally(message)
+            return
+        self._acceptor.receive_accept(node, message, is_deferrable=False)
+        self._observe_request(message.span.start, message.ballot, phase=2)
+        self._commits.observe_accept(message)
+        if self._proposer.rounds:
+            self._takeovers.adopt_proposal(message)
 
     def _receive_accepted(self, node: int, message: messages.Accepted) -> None:
         if message.ballot.node == self.identity.node:
@@ -543,16 +556,16 @@ class Replica:
 
     def _learn_span(self, span: Span) -> None:
         is_newest = span.start > self._learner.newest_frame
-        self._learner.learn_span(span)
-        if self._acceptor.has_accepted(span):
-            self._learner.logged.add_range(span.start, span.stop)
+        if not self._learner.known.covers(span.start, span.stop):
+            self._epoch_log.observe_decision(span)
+        self._learner.learn_span(span, is_logged=self._acceptor.has_accepted(span))
         self._takeovers.observe_decision(span)
         self._stream_decisions()
-        if is_newest and self._learner.stream_frame < span.start:
-            self._learner.request_missed_decisions()
+        if is_newest and self._stream.next_frame < span.start:
+            self._stream.request_missed_decisions()
 
     def _stream_decisions(self) -> None:
-        for decision in self._learner.advance_stream():
+        for decision in self._stream.take_decisions():
             if decision.outcome == LOST_OUTCOME:
                 continue
             self._outbox.effects.decisions.append(decision)

@@ -39,7 +39,9 @@ class StatusBuilder:
         self._sources = sources
         self._losses = losses
 
-    def build_status(self, is_ready: bool, foreign_nodes: Set[int]) -> ReplicaStatus:
+    def build_status(
+        self, is_loaded: bool, is_ready: bool, foreign_nodes: Set[int]
+    ) -> ReplicaStatus:
         """Return the current status. foreign_nodes last sent a message of another history."""
         epoch = self._membership.epochs.get_epoch(self._timeline.get_current_frame())
         revision = epoch.configuration.revision if epoch else 0
@@ -51,6 +53,9 @@ class StatusBuilder:
         unready_reason = self._describe_clock_fault() or (
             wait_reason if is_ready else self._describe_wait(foreign_nodes)
         )
+        if not is_loaded:
+            cause = f": {write_error}" if write_error else ""
+            unready_reason = f"it has not yet read its data directory{cause}"
         return ReplicaStatus(
             is_ready=unready_reason is None and self._membership.node in members,
             unready_reason=unready_reason,
@@ -152,9 +157,9 @@ class StatusBuilder:
                 "correct the clocks or, if they are right, run `polefuse site restore`"
             )
         summaries = self._membership.get_current_summaries().values()
-        has_witness = any(item.losses.is_confirmed for item in summaries)
+        has_confirmed_peer = any(item.losses.is_confirmed for item in summaries)
         awaited_nodes = sorted({*silent_nodes} - {*self._membership.destroyed_nodes})
-        if has_witness and awaited_nodes and not self._losses.is_confirmed:
+        if has_confirmed_peer and awaited_nodes and not self._losses.is_confirmed:
             return (
                 f"the data directory is a copy or was empty; start nodes {awaited_nodes}, or "
                 "replace them with `polefuse site replace-node --destroyed`"

@@ -6,7 +6,7 @@ from typing import Final
 from polefuse.config.site import Sector
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
-from polefuse.replication.interface import Instant, ProposalRequest
+from polefuse.replication.interface import Decision, Instant, ProposalRequest
 from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
 from polefuse.replication.replica import Replica
@@ -36,7 +36,7 @@ from polefuse.sector.shedding import (
     is_frame_served,
 )
 from polefuse.sector.status import SectorCounters
-from polefuse.storage.values import Configuration, Owner
+from polefuse.storage.values import Configuration, Epoch, Owner
 from polefuse.wire.plan import Plan
 
 _CACHED_SETTINGS_COUNT: Final = 4
@@ -103,10 +103,16 @@ class FrameProposer:
 
     def get_settings(self, frame: int) -> SectorSettings:
         """Return the settings of the epoch of frame, or the newest used if it is unknown."""
+        return self._get_epoch_settings(self._replica.get_epoch(frame))
+
+    def get_planned_settings(self, decision: Decision, frame: int) -> SectorSettings:
+        """Return the settings that the plan of decision uses for frame."""
+        return self._get_epoch_settings(self._replica.get_planned_epoch(decision, frame))
+
+    def _get_epoch_settings(self, epoch: Epoch | None) -> SectorSettings:
         if (target := self._replica.restored_target) and target is not self._restored_target:
             self._restored_target, self._restored_settings = target, decode_settings(target)
             self._settings.clear()
-        epoch = self._replica.get_epoch(frame)
         if epoch is None or not (payload := epoch.configuration.payload):
             return self._pipeline_settings
         if payload not in self._settings:
@@ -284,9 +290,10 @@ class FrameProposer:
             self.outcomes.record_proposal(collection.frame, self._pipeline_settings)
         else:
             is_overload |= not (is_on_time or is_failover) and load.level >= LoadLevel.ECONOMY
-            outcome = pipeline.build_abstain(
-                AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
-            )
+            reason = AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
+            if is_overload and self._replica.was_paused(collection.frame):
+                reason = AbstainReason.OUTAGE
+            outcome = pipeline.build_abstain(reason)
         if self._pipeline_settings.is_empty:
             # Without a model hash it differs from the outage outcome, and so counts as served.
             outcome = self._pipeline_settings.build_abstain("", AbstainReason.NO_EVIDENCE)

@@ -1,6 +1,7 @@
 """The state machine of one sector on one node, which both runtimes drive."""
 
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Final
 
 import msgspec
@@ -11,9 +12,7 @@ from polefuse.constants import (
     FRAMES_PER_SECOND,
     PLAN_HORIZON_FRAMES,
     PLAN_LEAD_FRAMES,
-    SECOND_NS,
 )
-from polefuse.replication.clock.host_clock import HostClock
 from polefuse.replication.interface import (
     Decision,
     Effects,
@@ -50,7 +49,7 @@ from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.requests import StorageCompletion
 from polefuse.storage.values import Epoch, Owner
 from polefuse.wire.drops import DropReason
-from polefuse.wire.hello import Hello, compute_bundle_tag
+from polefuse.wire.hello import compute_bundle_tag
 
 # Replication's messages are MessagePack, in which this byte is never used.
 _RELAY_PREFIX: Final = b"\xc1"
@@ -58,8 +57,6 @@ _RELAY_PREFIX: Final = b"\xc1"
 _RELAYED_FRAME_COUNT: Final = 2 * PLAN_LEAD_FRAMES
 # A pole is reported as silent after this time, or three hello periods if that is longer.
 _SILENCE_FRAMES: Final = 3 * FRAMES_PER_SECOND
-# Within this time after service resumes, some pole's hello has reached every replica.
-_POLE_TIMEOUT_NS: Final = 2 * SECOND_NS
 
 
 class SectorReplica:
@@ -79,7 +76,6 @@ class SectorReplica:
         now: Instant,
         worker_load: WorkerLoad | None = None,
         bundles: Mapping[str, ModelBundle] = {},
-        host_clock: HostClock | None = None,
     ) -> None:
         self.identity = identity
         self._bundles, self._settings = SectorBundles(bundle, bundles), settings
@@ -93,10 +89,8 @@ class SectorReplica:
             target,
             now,
             load,
-            _POLE_TIMEOUT_NS,
             convert_outage,
             build_outage,
-            host_clock,
         )
         self._counters = counters = SectorCounters()
         self._sessions = sessions = SessionTable()
@@ -111,6 +105,7 @@ class SectorReplica:
         )
         self._early_abstains = EarlyAbstains(layout.phase_ns)
         self._effects: Effects | None = self._replica.take_effects()
+        self._foreign_frame = 0  # the newest decided one that another replica proposed
         self._batch_ns = 0  # the newest, on the group clock
         self._batch_deadline_ns = now.monotonic_ns
         self.set_pole_keys(pole_keys)
@@ -124,7 +119,6 @@ class SectorReplica:
             for hello, monotonic_ns in self._ingest.list_verified_hellos(datagrams):
                 pole_count = len(self._sessions.by_pole)
                 self._replica.observe_pole_clock(hello.pole, hello.frame, monotonic_ns, pole_count)
-                self._report_newest_grant(hello)
 
     def receive_message(self, now: Instant, node: int, payload: bytes) -> None:
         """Handle a PeerMessage from node. A malformed payload is dropped."""
@@ -314,11 +308,14 @@ class SectorReplica:
         settings, sessions = self._settings, self._sessions.by_pole
         frame = settings.layout.get_frame(now.monotonic_ns + self.clock_offset_ns)
         oldest_frame = frame - max(_SILENCE_FRAMES, 3 * settings.sector.hello_period)
+        # A pole that uploads skips hellos, and only the previous owner has recorded its uploads.
+        is_new_owner = frame - self._foreign_frame < _SILENCE_FRAMES
         pipeline = self._proposer.pipeline
         return tuple(
             pole
             for pole in pipeline.layout.pole_ids[pipeline.upload_frames < oldest_frame].tolist()
             if pole not in sessions or sessions[pole].heard_frame < oldest_frame
+            if not (is_new_owner and pole in sessions and sessions[pole].upload_ciphers)
         )
 
     def _receive_relay(self, time_ns: int, node: int, payload: bytes) -> None:
@@ -380,6 +377,8 @@ class SectorReplica:
         is_own = decision.author == self.identity
         self._proposer.outcomes.add_outcome(decision.frame, decision.outcome, is_own)
         self._ingest.close_frames(decision.frame)
+        if decision.author and not is_own:
+            self._foreign_frame = decision.frame
         if is_own and self._effects:
             pipeline = self._proposer.pipeline
             standbys = {*self._settings.members} - {self.identity.node}
@@ -387,27 +386,32 @@ class SectorReplica:
             if self._load.level < LoadLevel.SATURATED:
                 messages = attach_maps(pipeline.coverage_maps, messages)
             self._effects.messages += messages
-        frame, revision = decision.frame + PLAN_LEAD_FRAMES, self._settings.revision
+        frame = decision.frame + PLAN_LEAD_FRAMES
         self._proposer.adopt_blocked_target(frame)
         newest = self._proposer.get_settings(MAX_FRAME)
         if newest is not self._settings or not self._ingest.collections:
             self._settings = self._proposer.get_settings(frame)
-            revision = self._proposer.get_settings(decision.frame + PLAN_HORIZON_FRAMES).revision
             # Poles need a new member's address before it receives their uploads.
             self._downlink.announce_addresses(time_ns, newest)
             list_hashes = self._bundles.list_hashes
             self._sessions.set_bundle_hashes(list_hashes(self._settings) + list_hashes(newest))
         if self._sessions.get_roster(self._proposer.pipeline.pole_ids).is_bundle_unused:
             self._replica.report_starvation(decision.frame)
+        get_settings = partial(self._proposer.get_planned_settings, decision)
+        revision = get_settings(decision.frame + PLAN_HORIZON_FRAMES).revision
         plan = decode_frame_plan(decision.plan, revision)
         if plan and decision.next_owner:
-            self._apply_plan(time_ns, frame, plan, decision.next_owner)
+            self._apply_plan(
+                time_ns, frame, plan, decision.next_owner, get_settings(frame).pole_ids
+            )
             if not is_own:
                 self._plans.adopt_plan(frame, plan)
         elif decision.author is None:  # an outage; other plans may be valid at other replicas
             self._ledger.add_window(frame, b"")
 
-    def _apply_plan(self, time_ns: int, frame: int, plan: FramePlan, owner: Owner) -> None:
+    def _apply_plan(
+        self, time_ns: int, frame: int, plan: FramePlan, owner: Owner, pole_ids: list[int]
+    ) -> None:
         windows = self._ledger.list_windows(frame)
         collection = FrameCollection(
             frame,
@@ -415,7 +419,7 @@ class SectorReplica:
             plan,
             owner.node,
             is_owned=owner == self.identity,
-            pole_ids=self._settings.pole_ids,
+            pole_ids=pole_ids,
             grant_sets=[plan.frame_grants, *[window.grants for window in windows]],
         )
         self._ingest.add_collection(collection)
@@ -442,16 +446,11 @@ class SectorReplica:
         ingest.process_datagrams(time_ns, self.clock_offset_ns)
         if hellos := ingest.take_direct_hellos():
             self._plans.receivers.observe_hello(self.identity.node, layout.get_frame(time_ns))
-        for hello in hellos:
-            self._report_newest_grant(hello)
         collections = [*ingest.collections.values()][-_RELAYED_FRAME_COUNT:]
         members = self._settings.members
         self._send_relays(
             self._relay.build_batch(time_ns, collections, self.owner_node, members, hellos)
         )
-
-    def _report_newest_grant(self, hello: Hello) -> None:
-        self._replica.add_ungranted_range(hello.frame - hello.grant_age, hello.frame)
 
     def _send_relays(self, messages: Mapping[int, RelayMessage]) -> None:
         for node, message in messages.items():

@@ -15,7 +15,6 @@ from polefuse.storage.copy_detection import (
 from polefuse.storage.file_system import FileSystem
 from polefuse.storage.history_files import HistoryFiles
 from polefuse.storage.host_record import HostRecord
-from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.replica_directory import (
     MisplacedFileError,
     ReplicaDirectory,
@@ -67,7 +66,6 @@ class Storage:
         self._fingerprint = FingerprintRecord(0)
         self._host = HostRecord(NO_HISTORY, 0, (0, 0), [])
         self._confirmations: list[tuple[int, int]] = []  # of this run's latest LossRecord
-        self._start_frame = 0
         self._has_written_host_record = False
 
     @property
@@ -178,13 +176,10 @@ class Storage:
         if not has_identity and is_format_1:
             directory.adopt_headerless_files("")
         self._is_copy = detect_copy(self._file_system, records) or self._vote_log.has_lost_batches
-        self._start_frame = request.current_frame
         payload = directory.record_format.decode_record(self._file_system.read_host_record())
         if payload is not None:
             self._host = msgspec.msgpack.decode(payload, type=HostRecord)
         host, position = self._host, self._vote_log.position
-        if host.expiry_frame > request.current_frame:
-            host.expiry_frame = 0  # A run with clocks ahead must not expire the frames to come.
         if epochs and payload is not None:
             self._is_copy |= detect_rollback(host, directory.history_id, position, records)
         self._is_new_instance = self._is_copy or not epochs
@@ -194,8 +189,6 @@ class Storage:
             records=[record for record in records if not isinstance(record, FingerprintRecord)],
             corrupt_record_count=damaged_file_count,
             is_copy=self._is_copy,
-            host_first_frame=host.first_frame if is_followed and not self._is_copy else MAX_FRAME,
-            host_expiry_frame=host.expiry_frame,
             host_history_id=NO_HISTORY if host.is_unused else host.history_id,
             host_confirmations=host.confirmations if is_followed else [],
         )
@@ -222,9 +215,7 @@ class Storage:
         is_new = host.history_id != history_id or host.changed_ns != changed_ns
         was_unused = host.is_unused or host.history_id == NO_HISTORY
         if host.history_id != history_id:
-            host = self._host = HostRecord(
-                history_id, changed_ns, (0, 0), [], {}, self._start_frame
-            )
+            host = self._host = HostRecord(history_id, changed_ns, (0, 0), [])
         elif is_new:
             # Within one run, only a command such as chmod changes the fingerprint.
             host.select_directory(changed_ns, keeps_latest=not self._has_written_host_record)
@@ -233,9 +224,7 @@ class Storage:
             host.is_unused, is_new = not any(map(_shows_history, written)), True
         host.position = max(host.position, self._vote_log.position)
         for record in written:
-            if isinstance(record, ManifestRecord):
-                host.expiry_frame = max(host.expiry_frame, record.expiry_frame)
-            elif isinstance(record, LossRecord):
+            if isinstance(record, LossRecord):
                 # The replica withdraws a confirmation only if an administrator has discarded it.
                 kept = [item for item in host.confirmations if item not in self._confirmations]
                 host.confirmations = keep_newest_confirmations(kept + record.confirmations)

@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 
 from polefuse.errors import InputError
 
-STORAGE_FORMAT_VERSION: Final = 3
+STORAGE_FORMAT_VERSION: Final = 4
 _HEADER: Final = struct.Struct("<BII")  # format version, payload size, CRC-32
 RECORD_HEADER_BYTES: Final = _HEADER.size
 # The unit in which a disk fails a read or tears a write: a multiple of every common sector size.

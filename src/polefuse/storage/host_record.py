@@ -5,13 +5,17 @@ tell them apart. A missing, damaged or outdated record proves nothing, and stops
 """
 
 import contextlib
-import mmap
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final
 
 import msgspec
 
-_FILE_BYTES: Final = 1024
+# Limits the wake-ups of the writing thread. A snapshot that is younger is not recognized.
+_WRITE_DELAY_S: Final = 0.2
 _MAX_EARLIER_COUNT: Final = 16
 
 Position = tuple[int, int]  # of a vote log: the generation, and the offset in it
@@ -29,8 +33,9 @@ class HostRecord(msgspec.Struct, array_like=True, gc=False):
     position: Position
     confirmations: list[tuple[int, int]]  # of the LossRecords of all the directories
     earlier_positions: dict[int, Position] = {}  # of the other directories, oldest first
-    first_frame: int = 0  # A rollback before this frame has left no trace here.
-    expiry_frame: int = 0  # the highest of any manifest
+    # Storage format 3 used these two positions.
+    reserved_1: int = 0
+    reserved_2: int = 0
     is_unused: bool = False  # The directories have held nothing but epochs, not even a vote.
 
     def find_position(self, changed_ns: int) -> Position | None:
@@ -48,28 +53,41 @@ class HostRecord(msgspec.Struct, array_like=True, gc=False):
 
 
 class HostRecordFile:
-    """A memory-mapped file, so that a vote pays no system call for it. Errors are ignored."""
+    """Writes in a thread of its own, so that no vote waits for its volume. Errors are ignored."""
 
     def __init__(self, path: Path) -> None:
-        self._mapping: mmap.mmap | bytearray = bytearray()
+        self._path = path
+        self._content = b""
+        self._is_scheduled = False
+        self._lock = threading.Lock()
+        self._executor = ThreadPoolExecutor(1, "HOST_RECORD")
         with contextlib.suppress(OSError):
             path.parent.mkdir(parents=True, exist_ok=True)
-            path.touch()
-            with path.open("r+b") as file:
-                self._mapping = bytearray(file.read(_FILE_BYTES))
-                # A store to an unallocated page of a full disk would raise SIGBUS.
-                file.seek(0)
-                file.write(self._mapping.ljust(_FILE_BYTES, b"\0"))
-                file.flush()
-                self._mapping = mmap.mmap(file.fileno(), _FILE_BYTES)
+            self._content = path.read_bytes()
 
     def read_content(self) -> bytes:
         """Return the latest content, followed by arbitrary bytes."""
-        return bytes(self._mapping)
+        return self._content
 
     def write_content(self, content: bytes, is_synced: bool) -> None:
-        """Store content. Unless is_synced, it survives the machine only after write-back."""
-        self._mapping[: len(content)] = content
-        if is_synced and isinstance(self._mapping, mmap.mmap):
-            with contextlib.suppress(OSError):
-                self._mapping.flush()
+        """Store content. It blocks only with is_synced, until content is durable."""
+        self._content = content
+        if is_synced:
+            self._write_file(os.O_DSYNC)
+        elif not self._is_scheduled:
+            self._is_scheduled = True
+            self._executor.submit(self._write_after_delay)
+
+    def _write_after_delay(self) -> None:
+        time.sleep(_WRITE_DELAY_S)
+        self._is_scheduled = False
+        self._write_file()
+
+    def _write_file(self, flags: int = 0) -> None:
+        with self._lock, contextlib.suppress(OSError):
+            # Without truncation, a full disk or a power failure leaves the previous content.
+            descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | flags, 0o600)
+            try:
+                os.write(descriptor, self._content)
+            finally:
+                os.close(descriptor)

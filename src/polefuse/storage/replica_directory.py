@@ -28,7 +28,7 @@ from polefuse.storage.values import NO_HISTORY
 IDENTITY_FILE_NAME: Final = "identity"
 _FILE_HEADER: Final = struct.Struct("<QIHq")  # site, sector, node, history
 FILE_HEADER_BYTES: Final = RECORD_HEADER_BYTES + _FILE_HEADER.size
-# Format 3 changed only the payloads of vote files, so records still have this version.
+# Formats 3 and 4 changed only the payloads of vote files, so records still have this version.
 _RECORD_VERSION: Final = 2
 # Every release can verify a header, and so can tell another format from corruption.
 _HEADER_FORMATS: Final = {

@@ -38,8 +38,19 @@ class AcceptRecord(_Record, frozen=True, tag=2):
 
     ballot: Ballot
     span: Span
-    # Its ballots for span above its fence, where it cannot have forgotten a promise.
-    unfenced_ballots: tuple[Ballot, ...] = ()
+    witnessed_ballots: tuple[Ballot, ...] | None = None  # None in storage format 1
+    # The proposer had accepted one of them as a witness too, so no other outcome can be decided.
+    is_proven: bool = False
+
+    @property
+    def has_proven_result(self) -> bool:
+        """Whether the outcome may be stored without a round. It would omit a new epoch."""
+        value = self.span.value
+        return self.is_proven and value.author is not None and value.next_epoch is None
+
+    def list_witnessed_ballots(self) -> tuple[Ballot, ...]:
+        """Return the ballots at which a process that had seen all its votes on span accepted it."""
+        return (self.ballot,) if self.witnessed_ballots is None else self.witnessed_ballots
 
 
 class SealRecord(_Record, frozen=True, tag=3):
@@ -67,11 +78,11 @@ class ManifestRecord(_Record, frozen=True, tag=5):
     # The other frames whose decided value is in the vote log, as their newest vote.
     logged_bounds: list[int] = []
     lost_bounds: list[int] = []  # the stored frames that are known to have LOST_OUTCOME
-    peer_frames: dict[int, int] = {}  # of the RollbackRecord
-    rollback_frames: dict[int, int] = {}  # RollbackRecord.stop_frames
-    restart_bounds: list[int] = []  # of RollbackRecord.restart_gaps
-    # A HostClock.boot_id, and the confirmed group clock minus the monotonic clock of that boot.
-    boot_clock: tuple[str, int] = ("", 0)
+    # Storage format 3 used these four positions.
+    reserved_1: object = None
+    reserved_2: object = None
+    reserved_3: object = None
+    reserved_4: object = None
     skipped_bounds: list[int] = []  # of ServiceRecord.skipped
 
 
@@ -133,7 +144,6 @@ class LoadVotes(msgspec.Struct, frozen=True):
 
     lane: ClassVar[Lane] = Lane.VOTES
     is_deferrable: ClassVar[bool] = False
-    current_frame: int = 0
 
 
 class WriteVotes(msgspec.Struct, frozen=True):
@@ -233,9 +243,6 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     damage_stop: int = 0  # of a ReadHistory without entries: the end of the unreadable frames
     intact_stop: int = 0  # of a BulkRequest: the end of the verified or fetched frames
     is_copy: bool = False  # of a LoadVotes: the files are a copy, or otherwise lack later votes
-    # Of a LoadVotes: the HostRecord shows that the files were not rolled back since this frame.
-    host_first_frame: int = MAX_FRAME
-    host_expiry_frame: int = 0  # of a LoadVotes: that of the HostRecord
     host_history_id: int = NO_HISTORY  # of a LoadVotes: that of the HostRecord, unless is_unused
     misplaced_file_error: str | None = None  # of a ReadHistory; it may concern any file
     # Of a LoadVotes: the confirmations in the HostRecord.

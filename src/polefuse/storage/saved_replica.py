@@ -54,6 +54,15 @@ class SavedReplica:
         for frame in self.logged_entries:
             self.known.add_range(frame, frame + 1)
 
+    def add_proven_results(self) -> None:
+        """Count as known the newest results that a vote proves, although no manifest lists them."""
+        for span in (vote.span for vote in self.votes if vote.has_proven_result):
+            if span.start not in self.known:
+                self.logged_entries[span.start] = HistoryEntry(
+                    span.start, span.stop, span.value.outcome
+                )
+                self.known.add_range(span.start, span.stop)
+
     @property
     def stop_frame(self) -> int:
         """The frame after the newest known one."""

@@ -58,7 +58,7 @@ class Value(msgspec.Struct, frozen=True, array_like=True, gc=False):
     plan: bytes = b""
     next_owner: Owner | None = None
     author: Owner | None = None
-    plan_revision: int = 0  # of the epoch that the author assumed for f + PLAN_HORIZON_FRAMES
+    plan_revision: int = 0  # of the epoch that the author assumed for f + PLAN_SCOPE_FRAMES
     next_epoch: Epoch | None = None
     revision: int = 0  # of the epoch that the proposer assumed for a live frame f; otherwise 0
 

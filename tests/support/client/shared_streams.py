@@ -35,7 +35,11 @@ class ReplicaServer:
         throttle, authorizer = BackgroundThrottle(WorkerLoad(), lambda: 1.0), Authorizer()
         tokens = [
             SimpleNamespace(
-                sha256=hash_token(name), name=name, role="subscriber", intersections=ids
+                expires_at=None,
+                sha256=hash_token(name),
+                name=name,
+                role="subscriber",
+                intersections=ids,
             )
             for name, ids in SCOPES.items()
         ]

@@ -18,12 +18,12 @@ CONFIGURATION = Configuration(1, (1, 2, 0), 250_000, 10**6, b"outage")
 
 
 class ScriptedGroup:
-    """The time starts at the capture of FRAME."""
+    """The time starts at the capture of FRAME. With another history_id, node 0 is no founder."""
 
-    def __init__(self, target=CONFIGURATION):
+    def __init__(self, target=CONFIGURATION, history_id=0):
         self.now_ns = FRAME * FRAME_PERIOD_NS
         self.replica = Replica(IDENTITY, 0, 0, target, self.now)
-        self.replica.apply_permit(self.now, Permit(history_id=0))
+        self.replica.apply_permit(self.now, Permit(history_id))
         self.storage = Storage(MemoryDisk())
         self.decisions = []
         self.storage_requests = []

@@ -31,9 +31,9 @@ def install_backup(cluster, at_s, node, backup):
     cluster.disks[node].write_host_record(host_record)
 
 
-def restore_site(cluster, at_s, step_s=0, retiring_nodes=()):
+def restore_site(cluster, at_s, step_s=0, **fields):
     cluster.environment.run_until(round(at_s * SECOND_NS))
     frame = get_frame(cluster.environment.now_ns + step_s * SECOND_NS)
-    permit = Permit(accepts_loss=True, current_frame=frame, retiring_nodes=retiring_nodes)
+    permit = Permit(accepts_loss=True, current_frame=frame, **fields)
     for process in cluster.processes.values():
         process.deliver_input(process.replica.apply_permit, permit)

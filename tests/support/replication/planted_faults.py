@@ -7,26 +7,28 @@ from typing import NamedTuple
 
 from polefuse.replication.clock.group_clock import GroupClock
 from polefuse.replication.clock.timing import FrameTiming
-from polefuse.replication.consensus import proposer
+from polefuse.replication.consensus import value_selection
 from polefuse.replication.consensus.acceptor import Acceptor
-from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.consensus.decision_stream import DecisionStream
 from polefuse.replication.consensus.ownership import Ownership
 from polefuse.replication.consensus.proposer import Proposer
 from polefuse.replication.consensus.voters import Voters
 from polefuse.replication.history.reader import Reader
 from polefuse.replication.history.repair import HistoryCopier
+from polefuse.replication.history.retention import Retention
 from polefuse.replication.invariants import fail_invariant
+from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.membership.reconfiguration import Reconfigurer
 from polefuse.replication.recovery.disk_losses import DiskLosses
 from polefuse.replication.recovery.fence import Fence
-from polefuse.replication.recovery.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.node import NodeProcess
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule, generate_schedule
 from polefuse.storage.history_files import HistoryFiles
 from polefuse.storage.vote_log import VoteLog
 from tests.support.replication.scripted_schedules import (
     FAST_CLOCK,
+    FORGOTTEN_EPOCH,
     LOSSY_NETWORK,
     OUTAGE_OF_FORMER_MEMBERS,
     POWER_FAILURE_AFTER_CHECKPOINT,
@@ -39,18 +41,15 @@ from tests.support.replication.scripted_schedules import (
 
 
 def disable_witnesses(monkeypatch):
-    """Fill every frame without a vote as an outage."""
-
-    def choose_outage(_self, _start, _stop, epoch, _accepted):
-        return epoch.configuration.outage_outcome
-
-    monkeypatch.setattr(OutageWitnesses, "choose_outcome", choose_outage)
+    """Make every process claim to have witnessed all frames."""
+    monkeypatch.setattr(Fence, "update_witness_frame", Fence.witness_all_frames)
 
 
 class PlantedFault(NamedTuple):
     """checker must fail once old_text in function becomes new_text.
 
     A fault that takes hundreds of random schedules to show has a scripted one, to save time.
+    The search for a failing schedule starts with the seed at first_index.
     """
 
     function: object
@@ -60,6 +59,7 @@ class PlantedFault(NamedTuple):
     schedule: Schedule | None = None
     detects_losses: bool = True  # False where that second safeguard would hide the fault
     has_witnesses: bool = True  # False where they would make the wrong outcomes lost frames
+    first_index: int = 0
 
     def get_schedule(self, seed):
         if self.schedule is None:
@@ -82,7 +82,14 @@ class PlantedFault(NamedTuple):
 
 
 PLANTED_FAULTS = {
-    "no fence": PlantedFault(Fence.__init__, "MAX_FRAME", "NO_FRAME", "check_agreement"),
+    "no fence": PlantedFault(
+        Fence.__init__,
+        "MAX_FRAME",
+        "NO_FRAME",
+        "check_agreement",
+        has_witnesses=False,
+        first_index=22,
+    ),
     "fence from one peer without the clock bound": PlantedFault(
         Fence.add_report,
         "self._compute_clock_bound(summary)",
@@ -99,13 +106,14 @@ PLANTED_FAULTS = {
         build_split_during_change(isolation_s=0.9),
     ),
     "promises are ignored": PlantedFault(
-        Acceptor._admit_vote, "old_ballot > ballot", "False", "check_agreement"
+        Acceptor._admit_vote, "old_ballot > ballot", "False", "check_agreement", first_index=7
     ),
     "vote after decision": PlantedFault(
         Acceptor._admit_vote,
         "self._learner.known.overlaps(start, stop)",
         "False",
         "check_agreement",
+        first_index=17,
     ),
     "votes pruned before the history is stored": PlantedFault(
         Acceptor.prune_votes,
@@ -114,9 +122,15 @@ PLANTED_FAULTS = {
         "check_agreement",
         POWER_FAILURE_AFTER_CHECKPOINT,
         has_witnesses=False,
+        first_index=48,
     ),
     "lowest ballot adopted": PlantedFault(
-        proposer._select_values, "max(records", "min(records", "check_agreement", LOSSY_NETWORK
+        value_selection._get_ballot,
+        "record.ballot",
+        "[-item for item in record.ballot]",
+        "check_agreement",
+        LOSSY_NETWORK,
+        first_index=7,
     ),
     "no seal": PlantedFault(
         Acceptor.get_sealed_frame,
@@ -155,37 +169,69 @@ PLANTED_FAULTS = {
         "",
         "check_agreement",
         detects_losses=False,
+        first_index=71,
     ),
     "history is not synced": PlantedFault(
         HistoryFiles._append_to_segment,
         "self._directory.sync(data_name)",
         "pass",
         "check_convergence",
+        first_index=4,
     ),
     "votes are not synced": PlantedFault(
         VoteLog._write_batch, "overwrite(name, offset,", "append(name,", "check_durability"
     ),
     "proposal of another frame": PlantedFault(
-        Proposer._finish_prepare,
+        Proposer._build_value,
         "proposals.get(start)",
         "proposals.get(start - 1)",
         "check_validity",
     ),
     "plan with the budget of the wrong frame": PlantedFault(
-        NodeProcess._propose_frame, " + PLAN_HORIZON_FRAMES", "", "check_plans"
+        NodeProcess._propose_frame, "request.frame + item", "request.frame", "check_plans"
+    ),
+    "no pause after a late epoch": PlantedFault(
+        EpochLog._pause_votes, "frame + EPOCH_HORIZON_FRAMES", "0", "check_plans", FORGOTTEN_EPOCH
+    ),
+    "plans keep the first budget": PlantedFault(
+        NodeProcess._propose_frame,
+        "self.replica.get_decided_revision(request.frame + item)",
+        "1",
+        "check_revisions",
     ),
     "stream repeats frames": PlantedFault(
-        Learner.advance_stream, "return decisions", "return decisions * 2", "check_stream_order"
+        DecisionStream.take_decisions,
+        "return decisions",
+        "return decisions * 2",
+        "check_stream_order",
     ),
     "unknown frames read as future": PlantedFault(
-        Reader._continue_read, "ReadStatus.UNKNOWN", "ReadStatus.NOT_YET", "check_read_statuses"
+        Reader._continue_read,
+        "ReadStatus.UNKNOWN",
+        "ReadStatus.NOT_YET",
+        "check_read_statuses",
+        first_index=31,
     ),
     "expiry by the wall clock": PlantedFault(
-        Learner.advance_expiry,
-        "service.advance_expiry(expiry_frame, retention_frames, self.known, frame)",
+        Retention.advance_expiry,
+        "service.advance_expiry(expiry_frame, retention_frames, frame)",
         "self._timeline.get_frame_at(self._timeline.now.wall_ns) - retention_frames",
         "check_read_statuses",
         FAST_CLOCK,
+    ),
+    "a running process is no witness": PlantedFault(
+        Fence.update_witness_frame,
+        "self._start_ns +",
+        "timeline.now.monotonic_ns +",
+        "check_lost_frames",
+        first_index=4,
+    ),
+    "votes prove nothing": PlantedFault(
+        value_selection.select_values,
+        "if result and",
+        "if False and",
+        "check_lost_frames",
+        first_index=24,
     ),
     "no history copy": PlantedFault(
         HistoryCopier.request_entries, "if not offers or", "if True or", "check_convergence"

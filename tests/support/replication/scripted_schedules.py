@@ -84,3 +84,16 @@ LOSSY_NETWORK = Schedule(
     is_single_fault=False,
     loss_probability=0.35,
 )
+
+
+# Node 2 misses an epoch, node 1 forgets it, and both serve without node 0.
+FORGOTTEN_EPOCH = Schedule(
+    1,
+    (
+        build_fault(2, 7, FaultKind.ISOLATE, 2),
+        build_fault(9, 0.1, FaultKind.CRASH, 1, disk=DiskState.EMPTY),
+        build_fault(9, 3, FaultKind.ISOLATE, 0),
+    ),
+    (build_change(4, (0, 1, 2)),),
+    is_single_fault=False,
+)

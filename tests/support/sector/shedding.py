@@ -5,7 +5,7 @@ from tests.support.sector.shared_workers import SharedWorkers
 
 
 def pause_two_nodes(frame_count):
-    """Return the abstain reasons from the middle of a pause of frame_count frames."""
+    """Return the abstain reasons of the frames within a pause of frame_count frames."""
     workers = SharedWorkers()
     workers.set_cost_factor(1.0)
     workers.run_frames(10)
@@ -13,7 +13,7 @@ def pause_two_nodes(frame_count):
     frames = workers.run_frames(frame_count)
     workers.workers = all_workers
     workers.run_frames(50)
-    return collect_reasons(workers, frames[3 : frame_count - 4])
+    return collect_reasons(workers, frames)
 
 
 def collect_reasons(workers, frames):

@@ -5,14 +5,12 @@ from tests.support.sector_cluster import list_fused_poles, start_cluster
 NODES = (0, 1, 2)
 
 
-def restart_nodes(cluster, nodes=NODES, reboots_machines=True, reboots_poles=False):
+def restart_nodes(cluster, nodes=NODES, reboots_poles=False):
     """Stop all nodes for 4 s, start nodes, and return the frames in between."""
     first_frame = cluster.frame + 1
     cluster.replicas.clear()
     cluster.run_frames(40)
     frames = range(first_frame, cluster.frame - 8)
-    if reboots_machines:
-        cluster.boot_ns = cluster.now_ns
     for pole in cluster.agents if reboots_poles else ():
         cluster.boot_pole(pole)
     for node in nodes:

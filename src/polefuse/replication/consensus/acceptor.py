@@ -2,7 +2,6 @@
 
 from typing import Final
 
-from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.consensus.vote_writer import VoteWriter
@@ -12,6 +11,7 @@ from polefuse.replication.limits import (
     CACHED_FRAMES,
     EARLIEST_VOTE_NS,
     EPOCH_LEAD_FRAMES,
+    PLAN_SCOPE_FRAMES,
     ROUND_TIMEOUT_NS,
 )
 from polefuse.replication.load.overloads import OverloadRecord
@@ -71,7 +71,7 @@ class Acceptor:
         self._sealed_frame: int | None = None
         self._sealed_members: tuple[int, ...] = ()
 
-    def restore_record(self, record: PromiseRecord | AcceptRecord | SealRecord) -> None:
+    def load_record(self, record: PromiseRecord | AcceptRecord | SealRecord) -> None:
         """Adopt a record of the vote log."""
         if isinstance(record, SealRecord):
             self._sealed_frame, self._sealed_members = record.frame, record.members
@@ -79,7 +79,7 @@ class Acceptor:
             self._add_vote(_build_vote(record))
 
     def list_records(self) -> list[LogRecord]:
-        """Return the records from which restore_record rebuilds this state."""
+        """Return the records from which load_record rebuilds this state."""
         records: list[LogRecord] = [record for *_, record in self._votes]
         if (sealed_frame := self.get_sealed_frame()) is not None:
             records.append(SealRecord(sealed_frame, self._sealed_members))
@@ -91,6 +91,14 @@ class Acceptor:
             record.span
             for start, stop, _, record in self._votes
             if stop == start + 1 and isinstance(record, AcceptRecord)
+        ]
+
+    def list_recoverable_spans(self) -> list[Span]:
+        """Return the proven results of frames that were declared lost without this disk."""
+        return [
+            record.span
+            for *_, record in (self._votes if self._learner.lost.bounds else ())
+            if isinstance(record, AcceptRecord) and self._is_recoverable(record)
         ]
 
     def has_accepted(self, span: Span) -> bool:
@@ -141,27 +149,33 @@ class Acceptor:
                 if old_start < stop and start < old_stop and isinstance(record, AcceptRecord)
             ]
             weight = compute_vote_weight(start, self._fence.frame)
-            losses, overload_range = self._losses.reported_record, self._overloads.find_range()
-            reply = Promise(message.ballot, start, weight, accepted, losses, overload_range)
+            losses = self._losses.reported_record
+            ranges = self._overloads.find_range(), self._overloads.find_pause_range()
+            # The votes on a damaged frame were pruned.
+            is_damaged = self._learner.damaged.overlaps(start, stop)
+            witness_frame = stop if is_damaged else self._fence.witness_frame
+            process = self._membership.identity.incarnation, witness_frame
+            reply = Promise(message.ballot, start, weight, accepted, losses, *ranges, *process)
             self._cast_vote((node,), vote, reply, is_deferrable=False)
 
-    def receive_accept(self, node: int, message: Accept, is_deferrable: bool) -> None:
-        """Accept a value. With is_deferrable, the vote may wait for this replica's next input."""
+    def receive_accept(self, node: int, message: Accept, is_deferrable: bool) -> bool:
+        """Accept a value, and return whether as a witness of its frames.
+
+        With is_deferrable, the vote may wait for this replica's next input.
+        """
         ballot, span = message.ballot, message.span
-        vote = (
-            span.start,
-            span.stop,
-            ballot,
-            AcceptRecord(ballot, span, self._list_unfenced_ballots(message)),
-        )
-        if self._admit_vote(node, vote, message):
-            weight = compute_vote_weight(span.start, self._fence.frame)
-            incarnation = self._membership.identity.incarnation
-            reply = Accepted(ballot, span.start, weight, incarnation, self._losses.reported_record)
-            nodes = (
-                tuple({*message.learners, self._membership.node}) if message.learners else (node,)
-            )
-            self._cast_vote(nodes, vote, reply, is_deferrable)
+        incarnation = self._membership.identity.incarnation
+        is_witness = span.start >= self._fence.witness_frame
+        vote = span.start, span.stop, ballot, self._build_record(node, message, is_witness)
+        # An earlier process may have promised a higher ballot since phase 1 of this one.
+        may_accept = is_witness or incarnation in message.promised_incarnations
+        if not (self._admit_vote(node, vote, message) and may_accept):
+            return False
+        weight = compute_vote_weight(span.start, self._fence.frame)
+        reply = Accepted(ballot, span.start, weight, incarnation, self._losses.reported_record)
+        nodes = tuple({*message.learners, self._membership.node}) if message.learners else (node,)
+        self._cast_vote(nodes, vote, reply, is_deferrable)
+        return is_witness
 
     def receive_seal(self, node: int, message: Seal) -> None:
         """Promise to vote in the possible new epoch only jointly until its frame is decided."""
@@ -178,11 +192,11 @@ class Acceptor:
             and message.epoch_count == len(epochs)
             and message.epoch_checksum in (None, self._membership.epochs.checksum)
             and message.frame > epochs[-1].first_frame
-            and self._fence.highest_frame + PLAN_HORIZON_FRAMES < message.frame + EPOCH_LEAD_FRAMES
+            and self._fence.highest_frame + PLAN_SCOPE_FRAMES < message.frame + EPOCH_LEAD_FRAMES
             and (is_replaceable or is_repeat)
         ):
             record = SealRecord(message.frame, message.members)
-            self.restore_record(record)
+            self.load_record(record)
             expiry_frame = self._learner.durable_manifest.expiry_frame
             reply = Sealed(message.frame, message.members, expiry_frame)
             self._writer.write_vote([record], (node,), reply)
@@ -190,7 +204,11 @@ class Acceptor:
     def prune_votes(self) -> None:
         """Drop the votes on stored frames, and bound the promises that a long outage leaves."""
         stored = self._learner.stored
-        self._votes = [vote for vote in self._votes if not stored.covers(*vote[:2])]
+        self._votes = [
+            vote
+            for vote in self._votes
+            if not stored.covers(*vote[:2]) or self._is_recoverable(vote[3])
+        ]
         promises = [record for *_, record in self._votes if isinstance(record, PromiseRecord)]
         if len(promises) > _MAX_PROMISE_COUNT:
             # Promising more frames at a higher ballot is always safe.
@@ -198,14 +216,30 @@ class Acceptor:
             ballot, start = max(vote.ballot for vote in oldest), min(vote.start for vote in oldest)
             self._add_vote(_build_vote(PromiseRecord(ballot, start, oldest[-1].stop)))
 
-    def _list_unfenced_ballots(self, message: Accept) -> tuple[Ballot, ...]:
+    def _build_record(self, node: int, message: Accept, is_witness: bool) -> AcceptRecord:
+        """Return the vote for message, with the evidence of the vote that it supersedes."""
+        span, own_node = message.span, self._membership.node
         ballots: tuple[Ballot, ...] = ()
-        for *_, record in self._votes if message.span.start < self._vote_stop else ():
-            if isinstance(record, AcceptRecord) and record.span == message.span:
-                ballots = record.unfenced_ballots
-        if message.span.start > self._fence.frame and message.ballot not in ballots:
-            return (*ballots, message.ballot)
-        return ballots
+        is_proven = (
+            is_witness
+            and message.is_witnessed
+            and node != own_node
+            and not message.sealed_groups
+            and own_node in self._membership.epochs.get_members(span.start)
+        )
+        for *_, record in self._votes if span.start < self._vote_stop else ():
+            if isinstance(record, AcceptRecord) and record.span == span:
+                ballots, is_proven = record.list_witnessed_ballots(), is_proven or record.is_proven
+        if is_witness and message.ballot not in ballots:
+            ballots = (*ballots, message.ballot)
+        return AcceptRecord(message.ballot, span, ballots, is_proven)
+
+    def _is_recoverable(self, record: PromiseRecord | AcceptRecord) -> bool:
+        return (
+            isinstance(record, AcceptRecord)
+            and record.span.start in self._learner.lost
+            and record.has_proven_result
+        )
 
     def _admit_vote(self, node: int, vote: _Vote, request: Prepare | Accept) -> bool:
         """Return whether to cast vote. If not, tell node about a decision or a higher ballot."""
@@ -238,12 +272,13 @@ class Acceptor:
             # A fence's clock bound assumes that nobody votes on a future frame.
             and self._timeline.clock.is_synchronized
             and self._timeline.get_age_ns(stop - 1) >= EARLIEST_VOTE_NS
-            # The epoch and the seal extend to the frames that the value plans.
+            # The epoch and the seal extend to the frames that the value and its owner plan.
             and request.revision == self._membership.epochs.get_plan_revision(stop - 1)
+            and request.start_revision in (0, self._membership.epochs.get_revision(start))
             and (
                 self._sealed_frame is None
                 or self._sealed_members in request.sealed_groups
-                or not self._is_sealed(stop - 1 + PLAN_HORIZON_FRAMES)
+                or not self._is_sealed(stop - 1 + PLAN_SCOPE_FRAMES)
             )
             and (
                 start > self._membership.epochs.paused_frame

@@ -1,6 +1,5 @@
 """Runs Paxos rounds over one frame or a range of frames."""
 
-import itertools
 from collections.abc import Callable, Collection
 
 import msgspec
@@ -8,6 +7,7 @@ from msgspec.structs import replace
 
 from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.consensus.value_selection import select_values
 from polefuse.replication.consensus.voters import UNFENCED_WEIGHT, Voters, compute_vote_weight
 from polefuse.replication.interface import ProposalRequest
 from polefuse.replication.invariants import fail_invariant
@@ -18,6 +18,7 @@ from polefuse.replication.limits import (
     RETRANSMIT_INTERVAL_NS,
     ROUND_TIMEOUT_NS,
 )
+from polefuse.replication.load.overloads import OverloadRecord
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import (
     Accept,
@@ -30,11 +31,9 @@ from polefuse.replication.messages import (
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.recovery.disk_losses import DiskLosses
 from polefuse.replication.recovery.fence import Fence
-from polefuse.replication.recovery.witnesses import OutageWitnesses
 from polefuse.storage.frame_set import FrameSet
-from polefuse.storage.requests import AcceptRecord, LossRecord, SealRecord
+from polefuse.storage.requests import LossRecord, SealRecord
 from polefuse.storage.values import (
-    LOST_OUTCOME,
     OWNER_BALLOT_NUMBER,
     Ballot,
     Epoch,
@@ -56,7 +55,7 @@ class _Round(msgspec.Struct, gc=False):
     retransmit_ns: int = NEVER_NS
     retransmit_count: int = 0
     weights: dict[int, int] = msgspec.field(default_factory=dict)
-    accepted: list[AcceptRecord] = msgspec.field(default_factory=list)
+    promises: dict[int, Promise] = msgspec.field(default_factory=dict)
     # A voter's heartbeats may come from another disk than its vote.
     losses: dict[int, LossRecord] = msgspec.field(default_factory=dict)
     is_restoration: bool = False  # Phase 1 has treated the frames as uncertain.
@@ -64,7 +63,10 @@ class _Round(msgspec.Struct, gc=False):
 
 
 class Proposer:
-    """proposals holds the application's values for undecided frames, for use in later rounds."""
+    """proposals holds the application's values for undecided frames, for use in later rounds.
+
+    accept_locally passes an Accept to this replica's Acceptor, and returns its result.
+    """
 
     def __init__(
         self,
@@ -74,7 +76,8 @@ class Proposer:
         fence: Fence,
         damaged: FrameSet,
         losses: DiskLosses,
-        witnesses: OutageWitnesses,
+        overloads: OverloadRecord,
+        accept_locally: Callable[[Accept], bool],
         learn_span: Callable[[Span], None],
         find_voters: Callable[[Epoch], Voters],
         list_seals: Callable[[], list[SealRecord]],
@@ -87,7 +90,8 @@ class Proposer:
         self._outbox = outbox
         self._fence = fence
         self._damaged = damaged
-        self._witnesses = witnesses
+        self._overloads = overloads
+        self._accept_locally = accept_locally
         self._learn_span = learn_span
         self._find_epoch_voters = find_voters
         self._list_seals = list_seals
@@ -129,7 +133,9 @@ class Proposer:
 
         Until hedge_ns, an owner asks only the previous frame's quorum, which saves an fsync.
         """
-        span = Span(frame, frame + 1, self.proposals.setdefault(frame, value))
+        span = Span(
+            frame, frame + 1, self._update_proposal(frame, self.proposals.setdefault(frame, value))
+        )
         epoch, now_ns = self._membership.epochs.get_epoch(frame), self._timeline.now.monotonic_ns
         if (round_ := self.rounds.get(frame)) is not None:
             if round_.request is None and round_.awaits_proposal:
@@ -139,7 +145,7 @@ class Proposer:
             nodes, ballot = voters.nodes, self._owner_ballot
             if now_ns < hedge_ns and previous is not None and previous.epoch is epoch:
                 nodes = tuple({self._membership.node, *previous.weights})
-            request = self._build_accept(ballot, span, voters, nodes)
+            request = self._build_accept(ballot, span, voters, nodes, ())
             expiry_ns = now_ns + ROUND_TIMEOUT_NS
             round_ = _Round(frame, frame + 1, ballot, epoch, voters, expiry_ns, request)
             self._start_round(round_, nodes)
@@ -159,7 +165,9 @@ class Proposer:
         expiry_ns = self._timeline.now.monotonic_ns + ROUND_TIMEOUT_NS
         revision = self._membership.epochs.get_plan_revision(stop - 1)
         voters = self._find_voters(epoch, start)
-        request = Prepare(revision, ballot, start, stop, voters.sealed_groups)
+        request = Prepare(
+            revision, ballot, start, stop, voters.sealed_groups, epoch.configuration.revision
+        )
         round_ = _Round(start, stop, ballot, epoch, voters, expiry_ns, request)
         self._start_round(round_, [node for node in voters.nodes if node not in skipped_nodes])
         return request
@@ -172,7 +180,7 @@ class Proposer:
         """Count a promise, and start phase 2 on a quorum."""
         round_ = self._find_round(message.ballot, message.start)
         if round_ and isinstance(round_.request, Prepare) and node not in round_.weights:
-            round_.accepted += message.accepted
+            round_.promises[node] = message
             if self._count_vote(round_, node, message):
                 self._finish_prepare(round_)
 
@@ -205,6 +213,10 @@ class Proposer:
     def _find_voters(self, epoch: Epoch, frame: int) -> Voters:
         """Return the voters of frame, which are joint if an earlier sealed frame has no quorum."""
         voters, members = self._find_epoch_voters(epoch), epoch.configuration.members
+        absent_nodes = self.losses.absent_nodes.intersection(members)
+        if len(absent_nodes) == 1 and voters.members == members:
+            # The other two imply the fenced vote that it would cast with an empty disk.
+            voters = Voters(tuple(node for node in members if node not in absent_nodes), ())
         groups = {
             seal.members
             for seal in self._list_seals()
@@ -229,8 +241,17 @@ class Proposer:
         return self.losses.may_decide(round_.start, round_.stop, round_.losses, may_restore)
 
     def _is_writable(self, frame: int) -> bool:
-        """Return whether frame may get a new value, because none can have been lost."""
-        return frame not in self._damaged and not self.losses.is_uncertain(frame)
+        """Return whether frame may get a new value: none can have been lost, nor is it paused."""
+        is_paused = frame <= self._membership.epochs.paused_frame
+        return not (is_paused or frame in self._damaged or self.losses.is_uncertain(frame))
+
+    def _update_proposal(self, frame: int, value: Value) -> Value:
+        """Return value, without its plan if this replica has since learned an epoch for that."""
+        epochs = self._membership.epochs
+        revision = epochs.get_plan_revision(frame)
+        if (value.revision, value.plan_revision) == (epochs.get_revision(frame), revision):
+            return value
+        return replace(value, plan=b"", plan_revision=revision)
 
     def _find_round(self, ballot: Ballot, start: int) -> _Round | None:
         round_, now_ns = self.rounds.get(start), self._timeline.now.monotonic_ns
@@ -247,25 +268,45 @@ class Proposer:
             fail_invariant(f"{prepared.ballot} proposes with only the promises {prepared.weights}")
         nodes = prepared.voters.nodes
         learners = nodes if self._membership.node in prepared.weights else ()
-        request = self._build_accept(prepared.ballot, span, prepared.voters, learners)
+        incarnations = tuple(promise.incarnation for promise in prepared.promises.values())
+        request = self._build_accept(prepared.ballot, span, prepared.voters, learners, incarnations)
         round_ = replace(prepared, start=span.start, stop=span.stop, request=request)
         round_.weights, round_.losses = {}, {}
         self._start_round(round_, nodes)
 
     def _build_accept(
-        self, ballot: Ballot, span: Span, voters: Voters, learners: tuple[int, ...]
+        self,
+        ballot: Ballot,
+        span: Span,
+        voters: Voters,
+        learners: tuple[int, ...],
+        incarnations: tuple[int, ...],
     ) -> Accept:
         epochs = self._membership.epochs
         revision = epochs.get_plan_revision(span.stop - 1)
         if groups := voters.sealed_groups:
             learners = ()  # They would count the quorum of one epoch only.
-        return Accept(revision, ballot, span, learners, len(epochs.items), epochs.checksum, groups)
+        return Accept(
+            revision,
+            ballot,
+            span,
+            learners,
+            len(epochs.items),
+            epochs.checksum,
+            groups,
+            epochs.get_revision(span.start),
+            incarnations,
+        )
 
     def _start_round(self, round_: _Round, nodes: Collection[int]) -> None:
         if self._membership.node in round_.epoch.configuration.members:
             # A fence covers every round that may count an old vote.
             self._fence.observe_frame(round_.stop - 1)
             self.rounds[round_.start] = round_
+            if isinstance(round_.request, Accept):
+                nodes = [node for node in nodes if node != self._membership.node]
+                if self._accept_locally(round_.request):
+                    round_.request = replace(round_.request, is_witnessed=True)
             self._send_request(round_, nodes)
 
     def _retransmit_request(self, round_: _Round) -> None:
@@ -289,54 +330,30 @@ class Proposer:
     def _finish_prepare(self, round_: _Round) -> None:
         round_.request, round_.retransmit_ns = None, NEVER_NS
         round_.is_restoration = self.losses.is_uncertain(round_.start, round_.losses)
-        is_waiting = False
-        for start, stop, value in _select_values(round_):
-            if value is None and self._damaged.overlaps(start, stop):
-                continue  # The frames were decided, and no vote tells their value.
-            if value is not None and self._is_lone_value(round_, span := Span(start, stop, value)):
-                value = self._witnesses.choose_lone_value(span, round_.epoch, round_.accepted)
-                if value is None:
-                    is_waiting = True
-                    continue
-            next_owner, revision = None, 0
-            is_single = value is None and round_.stop - round_.start == 1
-            if is_single and self._witnesses.has_process_witness(start, round_.epoch):
-                value = self.proposals.get(start)
-                if value is None and self._timeline.get_age_ns(start) < LATEST_PROPOSAL_NS:
-                    self._outbox.effects.proposal_requests.append(ProposalRequest(start, True))
-                    round_.awaits_proposal = True
-                    return
-                # Naming an owner returns the sector to one-phase commits.
-                next_owner = self._membership.identity
-                revision = round_.epoch.configuration.revision
-            if value is None:
-                outcome = self._witnesses.choose_outcome(start, stop, round_.epoch, round_.accepted)
-                if outcome is None:
-                    is_waiting = True
-                    continue
-                value = Value(outcome, next_owner=next_owner, revision=revision)
+        for start, stop, value in select_values(
+            round_.start, round_.stop, round_.promises, round_.voters, round_.is_restoration
+        ):
+            if self._damaged.overlaps(start, stop) and not _may_replace_damage(round_, start, stop):
+                continue
+            if value is None and (value := self._build_value(round_, start, stop)) is None:
+                self._outbox.effects.proposal_requests.append(ProposalRequest(start, True))
+                round_.awaits_proposal = True
+                return
             self._continue_round(round_, Span(start, stop, value))
-        if is_waiting:  # A new round asks the witnesses again.
-            round_.expiry_ns = self._timeline.now.monotonic_ns + RETRANSMIT_INTERVAL_NS
 
-    def _is_lone_value(self, round_: _Round, span: Span) -> bool:
-        """Return whether all members have promised, and their votes cannot have decided span."""
-        members = round_.epoch.configuration.members
-        if span.value.outcome == LOST_OUTCOME or not round_.weights.keys() >= {*members}:
-            return False
-        records = [
-            item
-            for item in round_.accepted
-            if item.span.value == span.value and item.span.start <= span.start < item.span.stop
-        ]
-        if self._witnesses.has_majority_rollback(span.start, round_.epoch):
-            # A fenced voter may have accepted a retransmission after its rollback.
-            vote_count = max(_count_unfenced_votes(item, records) for item in records)
-            return len(records) < REPLICA_COUNT and vote_count <= REPLICA_COUNT // 2
-        if span.value.author is None or self.losses.has_lost_voter(span.start, round_.losses):
-            return False
-        ballots = [ballot for item in records for ballot in {item.ballot, *item.unfenced_ballots}]
-        return max(map(ballots.count, ballots)) <= REPLICA_COUNT // 2
+    def _build_value(self, round_: _Round, start: int, stop: int) -> Value | None:
+        """Return a value for the undecided [start, stop); None if the application has time to."""
+        if round_.stop - round_.start > 1:
+            return Value(self._overloads.choose_abstain(start, stop, round_.epoch))
+        if (value := self.proposals.get(start)) is None:
+            if self._timeline.get_age_ns(start) < LATEST_PROPOSAL_NS:
+                return None
+            value = Value(
+                self._overloads.choose_abstain(start, stop, round_.epoch),
+                next_owner=self._membership.identity,  # for a return to one-phase commits
+                revision=round_.epoch.configuration.revision,
+            )
+        return self._update_proposal(start, value)
 
     def _announce_decision(self, round_: _Round, request: Accept) -> None:
         """Send the value to the replicas that cannot count the votes themselves."""
@@ -356,25 +373,7 @@ class Proposer:
         self._outbox.send_message(nodes, decided)
 
 
-def _count_unfenced_votes(record: AcceptRecord | None, accepted: list[AcceptRecord]) -> int:
-    """Return the most acceptors that accepted the span of record unfenced, at one ballot."""
-    records = [item for item in accepted if record and item.span == record.span]
-    ballots = [ballot for item in records for ballot in item.unfenced_ballots]
-    return max(map(ballots.count, ballots), default=0)
-
-
-def _select_values(round_: _Round) -> list[tuple[int, int, Value | None]]:
-    """Split the frames of round_ by the value each must get."""
-    start, stop, accepted = round_.start, round_.stop, round_.accepted
-    edges = {edge for record in accepted for edge in (record.span.start, record.span.stop)}
-    bounds = [start, *sorted(edge for edge in edges if start < edge < stop), stop]
-    parts = []
-    for part_start, part_stop in itertools.pairwise(bounds):
-        records = (item for item in accepted if item.span.start <= part_start < item.span.stop)
-        highest = max(records, key=lambda record: record.ballot, default=None)
-        value = highest.span.value if highest else None
-        # Lost votes may have overruled any value short of a majority.
-        if round_.is_restoration and _count_unfenced_votes(highest, accepted) <= REPLICA_COUNT // 2:
-            value = Value(LOST_OUTCOME)
-        parts.append((part_start, part_stop, value))
-    return parts
+def _may_replace_damage(round_: _Round, start: int, stop: int) -> bool:
+    """Return whether a vote or a restore gives a value to the decided frames [start, stop)."""
+    spans = (record.span for promise in round_.promises.values() for record in promise.accepted)
+    return round_.is_restoration or any(item.start <= start and stop <= item.stop for item in spans)

@@ -16,6 +16,7 @@ import msgspec
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, LATEST_CLOSE_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.clock.timing import FrameTiming
+from polefuse.replication.consensus.decision_stream import DecisionStream
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.consensus.proposer import Proposer
 from polefuse.replication.interface import ProposalRequest
@@ -26,6 +27,7 @@ from polefuse.replication.limits import (
     NEVER_NS,
     STARTUP_HEARTBEAT_INTERVAL_NS,
 )
+from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Accept, DecisionRequest, Prepare, Promise
 from polefuse.replication.outbox import Outbox
@@ -63,6 +65,8 @@ class TakeoverScheduler:
         membership: Membership,
         outbox: Outbox,
         learner: Learner,
+        stream: DecisionStream,
+        epoch_log: EpochLog,
         proposer: Proposer,
         timing: FrameTiming,
     ) -> None:
@@ -71,6 +75,8 @@ class TakeoverScheduler:
         self._membership = membership
         self._outbox = outbox
         self._learner = learner
+        self._stream = stream
+        self._epoch_log = epoch_log
         self._proposer = proposer
         self._timing = timing
         self._frames: dict[int, _OpenFrame] = {}
@@ -308,8 +314,8 @@ class TakeoverScheduler:
             # A replica that has had no message for a whole frame may be unable to receive.
             and any(self._membership.has_sent_since(node, oldest_ns) for node in peers)
             # A new sector starts with a frame that can be on time. The earlier ones are an outage.
-            and capture_ns >= self._learner.joined_ns + is_standby * _STANDBY_JOIN_DELAY_NS
-            and not self._learner.is_left_to_copy(frame)
+            and capture_ns >= self._epoch_log.joined_ns + is_standby * _STANDBY_JOIN_DELAY_NS
+            and not self._stream.is_left_to_transfer(frame)
             # A round that cannot finish could only preempt others.
             and self._proposer.has_quorum(frame)
         )

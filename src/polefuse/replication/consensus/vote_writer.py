@@ -75,7 +75,10 @@ class VoteWriter:
         self._deferred_manifest = manifest
 
     def flush_manifest(self) -> None:
-        """Write a deferred manifest unless a vote has carried one since the previous call."""
+        """Write a deferred manifest unless a vote has carried one since the previous call.
+
+        After a power failure of all members, any two can then read the frames that it lists.
+        """
         has_voted, self._has_voted = self._has_voted, False
         if self._deferred_manifest is not None and self.can_vote and not has_voted:
             manifest, self._deferred_manifest = self._deferred_manifest, None

@@ -3,10 +3,10 @@
 import functools
 import itertools
 from dataclasses import dataclass, field
-from typing import Final
 
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.history.retention import Retention
 from polefuse.replication.history.sources import HistorySources
 from polefuse.replication.interface import ReadAnswer, ReadStatus
 from polefuse.replication.limits import NEVER_NS, READ_HEDGE_NS, READ_TIMEOUT_NS
@@ -17,11 +17,6 @@ from polefuse.replication.recovery.fence import Fence
 from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.limits import MAX_FRAME, MAX_READ_ENTRIES
 from polefuse.storage.values import LOST_OUTCOME, HistoryEntry
-
-_UNCONFIRMED_CLOCK_REASON: Final = (
-    "it may have expired, because no peer, pole or NTP daemon confirms this node's clock; "
-    "synchronize the clock with NTP, or start both other nodes, even with empty directories"
-)
 
 
 @dataclass(slots=True, eq=False)
@@ -49,6 +44,7 @@ class Reader:
         learner: Learner,
         sources: HistorySources,
         losses: DiskLosses,
+        retention: Retention,
     ) -> None:
         self.deadline_ns = NEVER_NS
         self._timeline = timeline
@@ -58,6 +54,7 @@ class Reader:
         self._learner = learner
         self._sources = sources
         self._losses = losses
+        self._retention = retention
         self._reads: dict[_Read, None] = {}  # an ordered set
 
     def start_read(self, request_id: int, first_frame: int, frame_count: int) -> None:
@@ -66,44 +63,27 @@ class Reader:
         expiry_ns = self._timeline.now.monotonic_ns + READ_TIMEOUT_NS
         read = _Read(request_id, first_frame, stop, expiry_ns, [])
         self._reads[read] = None
-        self._dispatch_read(read)
-
-    def poll_reads(self) -> None:
-        """Dispatch, hedge or fail the reads that are overdue."""
-        for read in list(self._reads):
-            if self._timeline.now.monotonic_ns < read.deadline_ns:
-                continue
-            if read.asked_nodes:
-                self._continue_read(read)
-            else:
-                self._dispatch_read(read)
-        self.deadline_ns = min((read.deadline_ns for read in self._reads), default=NEVER_NS)
-
-    def _dispatch_read(self, read: _Read) -> None:
-        """Answer read, defer it until a peer has reported its expiry, or ask the local disk."""
-        if (status := self._classify_frame(read.start)) is not None:
+        if (status := self._classify_frame(first_frame)) is not None:
             self._answer_read(read, status, [])
-        elif self._learner.is_peer_report_pending:
-            self._schedule_poll(read)
         else:
             self._ask_node(read, self._membership.node)
 
-    def _schedule_poll(self, read: _Read) -> None:
-        read.deadline_ns = self._timeline.now.monotonic_ns + READ_HEDGE_NS
-        self.deadline_ns = min(self.deadline_ns, read.deadline_ns)
-
-    def _has_confirmed_history(self) -> bool:
-        # A copy's access list may predate a revocation, so it serves nothing until it is confirmed.
-        return bool(self._membership.epochs.items) and self._losses.is_confirmed
+    def poll_reads(self) -> None:
+        """Hedge or fail the reads that are overdue."""
+        for read in list(self._reads):
+            if self._timeline.now.monotonic_ns >= read.deadline_ns:
+                self._continue_read(read)
+        self.deadline_ns = min((read.deadline_ns for read in self._reads), default=NEVER_NS)
 
     def _classify_frame(self, frame: int) -> ReadStatus | None:
         """Return the answer for frame if it needs no look-up."""
-        if not self._has_confirmed_history():
+        # A copy's access list may predate a revocation, so it serves nothing until it is confirmed.
+        if not (self._membership.epochs.items and self._losses.is_confirmed):
             return ReadStatus.UNKNOWN
         if frame < self._membership.epochs.items[0].first_frame:
             return ReadStatus.BEFORE_START
-        if self._learner.may_have_expired(frame):
-            return ReadStatus.EXPIRED if frame < self._learner.expiry_frame else ReadStatus.UNKNOWN
+        if frame < self._learner.expiry_frame:
+            return ReadStatus.EXPIRED
         if frame > max(self._fence.highest_frame, self._timeline.get_current_frame()):
             return (
                 ReadStatus.NOT_YET if self._timeline.clock.is_synchronized else ReadStatus.UNKNOWN
@@ -119,7 +99,7 @@ class Reader:
         if has_ended and read.lost_stops:
             self._answer_read(read, ReadStatus.LOST, [], min(read.lost_stops.values()))
         elif has_ended:
-            self._learner.advance_expiry()  # The peers may lack the frame because it has expired.
+            self._retention.advance_expiry()  # The peers may lack the frame since it has expired.
             self._answer_read(read, self._classify_frame(read.start) or ReadStatus.UNKNOWN, [])
         elif peers:
             self._ask_node(read, max(peers, key=lambda node: self._knows_frame(node, read.start)))
@@ -131,7 +111,8 @@ class Reader:
 
     def _ask_node(self, read: _Read, node: int) -> None:
         read.asked_nodes.append(node)
-        self._schedule_poll(read)
+        read.deadline_ns = self._timeline.now.monotonic_ns + READ_HEDGE_NS
+        self.deadline_ns = min(self.deadline_ns, read.deadline_ns)
         callback = functools.partial(self._receive_entries, read, node)
         stop = MAX_FRAME if read.seeks_loss_end else read.stop
         self._sources.fetch_entries(node, read.start, stop, callback)
@@ -158,7 +139,7 @@ class Reader:
             self._continue_read(read)
 
     def _receive_loss(self, read: _Read, node: int, stop: int) -> None:
-        """A disk that returns after a restore holds results that the others have stored as lost."""
+        """A disk that returns holds results that the others have stored as lost."""
         served = self._learner.service.frames
         read.lost_stops[node] = stop
         if read.start not in served:
@@ -176,11 +157,5 @@ class Reader:
             self.deadline_ns = NEVER_NS
         if status is ReadStatus.BEFORE_START:
             stop_frame = self._membership.epochs.items[0].first_frame
-        awaits_clock = (
-            status is ReadStatus.UNKNOWN
-            and self._has_confirmed_history()
-            and self._learner.find_latest_frame() is None
-        )
-        reason = _UNCONFIRMED_CLOCK_REASON if awaits_clock else ""
-        answer = ReadAnswer(read.request_id, read.start, status, outcomes, stop_frame, reason)
+        answer = ReadAnswer(read.request_id, read.start, status, outcomes, stop_frame)
         self._outbox.effects.read_answers.append(answer)

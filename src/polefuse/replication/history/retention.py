@@ -1,80 +1,71 @@
-"""Measures the age of history in served frames, which no step of a clock can add."""
+"""Expires and deletes the history that a full retention period of served frames follows."""
 
-import itertools
-from collections.abc import Iterable
-from typing import Final
+import math
 
-from polefuse.storage.frame_set import FrameSet
-from polefuse.storage.limits import MAX_FRAME
-
-# Beyond this many interruptions or steps in the retention period, the shortest counts as served.
-_MAX_GAP_COUNT: Final = 64
-
-
-class ServiceRecord:
-    """frames holds the unexpired frames for which some replica proposed an outcome in time.
-
-    A restart with clocks that are a week ahead looks like an outage of a week, so the time between
-    those frames does not count towards retention. Neither do those of skipped, which a forward step
-    of the group clock has passed all at once.
-    """
-
-    def __init__(self, bounds: Iterable[int] = (), skipped_bounds: Iterable[int] = ()) -> None:
-        self.frames = FrameSet(bounds)
-        self.skipped = FrameSet(skipped_bounds)
-
-    def merge_bounds(self, bounds: list[int], skipped_bounds: Iterable[int] = ()) -> None:
-        """Add the frames of another replica's record."""
-        for start, stop in FrameSet(bounds).list_ranges():
-            self.frames.add_range(start, stop)
-        for start, stop in FrameSet(skipped_bounds).list_ranges():
-            self.skipped.add_range(start, stop)
-
-    @property
-    def stop_frame(self) -> int:
-        """The frame after the newest served one."""
-        return max(self.frames.bounds, default=0)
-
-    def compute_expiry(self, retention_frames: int, *assumed_ranges: tuple[int, int]) -> int:
-        """Return the first retained frame, had each (start, stop) of assumed_ranges been served."""
-        frames = self.frames.subtract(self.skipped)
-        for start, stop in assumed_ranges:
-            frames.add_range(start, stop)
-        return _find_first_retained(frames, retention_frames)
-
-    def advance_expiry(
-        self,
-        expiry_frame: int,
-        retention_frames: int,
-        known: FrameSet,
-        current_frame: int = MAX_FRAME,
-    ) -> int:
-        """Return expiry_frame, raised until at most retention_frames served frames follow it.
-
-        Frames after current_frame do not count yet, since the peers may have followed a step first.
-        Only a gap of known frames may come to count as served, since others need a witness.
-        """
-        counted = self.frames.subtract(self.skipped)
-        counted.remove_range(current_frame + 1, MAX_FRAME)
-        expiry_frame = max(expiry_frame, _find_first_retained(counted, retention_frames))
-        self.frames.remove_range(0, expiry_frame)
-        self.skipped.remove_range(0, expiry_frame)
-        while len(self.skipped.bounds) > 2 * _MAX_GAP_COUNT:
-            ranges = self.skipped.list_ranges()
-            self.skipped.remove_range(*min(ranges, key=lambda item: item[1] - item[0]))
-        while len(self.frames.bounds) > 2 * (_MAX_GAP_COUNT + 1):
-            pairs = itertools.pairwise(self.frames.list_ranges())
-            gaps = [(start - stop, stop, start) for (_, stop), (start, _) in pairs]
-            if not (gaps := [gap for gap in gaps if known.covers(*gap[1:])]):
-                break
-            self.frames.add_range(*min(gaps)[1:])
-        return expiry_frame
+from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.replication.clock.group_clock import MAX_STEP_NS
+from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.invariants import fail_invariant
+from polefuse.replication.limits import MIN_RETENTION_FRAMES
+from polefuse.replication.membership.group_view import Membership
+from polefuse.replication.outbox import Outbox
+from polefuse.storage.limits import SEGMENT_FRAMES
+from polefuse.storage.requests import DeleteHistory
 
 
-def _find_first_retained(frames: FrameSet, retention_frames: int) -> int:
-    """Return the one of frames that retention_frames others follow; 0 if there is none."""
-    for start, stop in reversed(frames.list_ranges()):
-        if stop - start > retention_frames:
-            return stop - 1 - retention_frames
-        retention_frames -= stop - start
-    return 0
+class Retention:
+    """Each replica expires a frame when it learns that the period has passed, and never earlier."""
+
+    def __init__(
+        self, timeline: Timeline, membership: Membership, outbox: Outbox, learner: Learner
+    ) -> None:
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
+        self._learner = learner
+        self._deleted_segment = 0
+
+    def record_clock_step(self, step_ns: int) -> None:
+        """Exempt from the retention period the frames that the forward step_ns has skipped."""
+        stop = self._timeline.get_current_frame() + 1
+        # A step above MAX_STEP_NS follows a suspension, during which the peers may have served.
+        start = stop - math.ceil(min(step_ns, MAX_STEP_NS) / FRAME_PERIOD_NS)
+        self._learner.service.skipped.add_range(start, stop)
+
+    def advance_expiry(self) -> None:
+        """Raise the expiry frame by this replica's service record and by the peers' summaries."""
+        service = self._learner.service
+        expiry_frame = max(self._learner.expiry_frame, self._membership.epochs.expiry_frame)
+        for summary in self._membership.get_current_summaries().values():
+            expiry_frame = max(expiry_frame, summary.expiry_frame)
+            service.merge_bounds(summary.served_bounds, summary.skipped_bounds)
+        if retention_frames := self._find_retention_frames():
+            frame = self._timeline.get_current_frame()
+            expiry_frame = service.advance_expiry(expiry_frame, retention_frames, frame)
+        self._learner.expire_frames(expiry_frame)
+
+    def delete_expired_history(self) -> None:
+        """Delete the segments below the expiry frame that is already in the vote log."""
+        durable_frame = self._learner.durable_manifest.expiry_frame
+        if durable_frame > (frame := self._learner.expiry_frame):
+            fail_invariant(f"the expiry fell from {durable_frame} to {frame}")
+        if durable_frame // SEGMENT_FRAMES > self._deleted_segment:
+            self._deleted_segment = durable_frame // SEGMENT_FRAMES
+            self._outbox.effects.storage_requests.append(DeleteHistory(durable_frame))
+
+    def _find_retention_frames(self) -> int | None:
+        """Return the retention period; None before the first served frame."""
+        membership = self._membership
+        if (epoch := membership.epochs.get_epoch(self._learner.service.stop_frame - 1)) is None:
+            return None
+        target, applied = membership.target, epoch.configuration
+        # Full disks cannot decide an epoch, so a lower retention applies without one.
+        if target.revision > applied.revision and membership.is_target_shared:
+            applied = target
+        # A restore, a blocked change or a late site file must not expire what a later one keeps.
+        summaries = (peer.summary for peer in membership.peers.values())
+        periods = [(item.target_revision, item.target_retention_frames) for item in summaries]
+        periods.append((target.revision, target.retention_frames))
+        later = [frame_count for revision, frame_count in periods if revision > applied.revision]
+        return max(applied.retention_frames, MIN_RETENTION_FRAMES, *later)

@@ -13,6 +13,7 @@ from polefuse.replication.limits import (
 )
 from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
 from polefuse.replication.membership.group_view import Membership
+from polefuse.replication.messages import Promise
 from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.values import NO_FRAME, Epoch
 
@@ -26,7 +27,8 @@ _MAX_UPDATE_INTERVAL_NS: Final = HEARTBEAT_INTERVAL_NS + HEARTBEAT_SLACK_NS
 class OverloadRecord:
     """A frame was missed in an overload if a member has since been busy, and always connected.
 
-    Promises carry the range of such frames, so that an idle proposer learns of its voters' load.
+    Promises carry the range of such frames and the latest pause, so that a proposer learns of its
+    voters' state. The backlog after a pause is an overload, but the pause itself is none.
     convert_outage returns the outcome that replaces an epoch's outage_outcome for such a frame.
     """
 
@@ -45,7 +47,7 @@ class OverloadRecord:
         self._busy_frame = NO_FRAME  # the newest
         self._resume_ns = -NEVER_NS  # of the worker, at the latest sample
         self._update_times_ns = timeline.now.monotonic_ns, timeline.now.monotonic_ns  # the last two
-        self.peer_ranges: dict[int, tuple[int, int]] = {}  # from each node's latest promise
+        self.promises: dict[int, Promise] = {}  # the latest of each node
 
     def update_state(self) -> None:
         """Sample the load and the connections. Call it with each heartbeat."""
@@ -55,15 +57,28 @@ class OverloadRecord:
     def choose_abstain(self, start: int, stop: int, epoch: Epoch) -> bytes:
         """Return the outcome of the unproposed frames [start, stop) in epoch."""
         outcome = self._membership.get_outage_outcome(epoch)
-        ranges = self.find_range(), *self.peer_ranges.values()
+        ranges = self.find_range(), *(item.overload_range for item in self.promises.values())
         is_overload = any(first <= start and stop <= end for first, end in ranges)
+        is_overload &= not self.has_pause(start, stop)
         return self._convert_outage(outcome) if is_overload else outcome
+
+    def has_pause(self, start: int, stop: int) -> bool:
+        """Return whether this replica or a voter was paused during any frame of [start, stop)."""
+        ranges = self.find_pause_range(), *(item.pause_range for item in self.promises.values())
+        return any(first < stop and start < end for first, end in ranges)
+
+    def find_pause_range(self) -> tuple[int, int]:
+        """Return the start and the stop of the frames that this worker's latest pause overlaps."""
+        timeline = self._timeline
+        start_ns, end_ns = self._load.find_pause_ns(timeline.now.monotonic_ns)
+        start_frame = timeline.get_frame_at(start_ns + timeline.clock.offset_ns)
+        return start_frame, timeline.get_frame_at(end_ns + timeline.clock.offset_ns) + 1
 
     def find_range(self) -> tuple[int, int]:
         """Return the start and the stop of the frames that this replica's load may have cost."""
         membership, now_ns = self._membership, self._timeline.now.monotonic_ns
         frame, oldest_ns = self._timeline.get_current_frame(), now_ns - PEER_TIMEOUT_NS
-        resume_ns = self._load.find_resume_ns(now_ns)
+        _, resume_ns = self._load.find_pause_ns(now_ns)
         # Utilization misses the time for which messages wait, which heartbeats measure.
         peers = [membership.peers[node] for node in membership.list_reachable_peers()]
         previous_ns, latest_ns = self._update_times_ns

@@ -1,6 +1,7 @@
 """The load controller that all replicas of a worker share: see journal/load-shedding.md."""
 
 from collections import deque
+from collections.abc import Callable
 from enum import IntEnum
 from typing import Final
 
@@ -37,8 +38,10 @@ _SMOOTHING: Final = 0.25
 _USUAL_LAG_NS: Final = 4 * MILLISECOND_NS
 # A worker that takes over a frame expects this multiple of its utilization.
 _FAILOVER_FACTOR: Final = 1.35
-# A worker that finishes no input for this long is paused. With 3% of a core, one took 0.85 s.
-_MIN_PAUSE_NS: Final = 1200 * MILLISECOND_NS
+# A worker that finishes no input for this long was paused, unless it was mostly runnable.
+_MIN_PAUSE_NS: Final = 3 * FRAME_PERIOD_NS
+# A hypervisor may count a pause as steal. With 3% of a core, one input took 0.85 s.
+_MAX_STARVATION_NS: Final = 1200 * MILLISECOND_NS
 _MIN_BACKGROUND_SHARE: Final = 0.05
 # With a backlog, frames are skipped if latency is above the first and heading for the second.
 _TARGET_LATENCY_NS: Final = 160 * MILLISECOND_NS
@@ -65,9 +68,12 @@ class WorkerLoad:
     therefore includes steal, cgroup throttling and other processes as far as they delay frames,
     and excludes this worker's own background work. frame_share is the share of frames to fuse.
     The other shares are of one core. Times are monotonic.
+
+    read_runnable_ns returns, for the current time, the total for which the worker has run or
+    waited for a core. It tells a pause from a lack of CPU time.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, read_runnable_ns: Callable[[int], int] = lambda _: 0) -> None:
         self.level = LoadLevel.NORMAL
         self.utilization = 0.0
         self.frame_share = 1.0
@@ -75,7 +81,9 @@ class WorkerLoad:
         self.busy_ns = 0  # the total since the start
         self._work_end_ns = self._interval_start_ns = self._interval_busy_ns = 0
         self._record_ns = NEVER_NS  # of the latest record_work
-        self._resume_ns = -NEVER_NS  # the end of the latest pause
+        self._read_runnable_ns = read_runnable_ns
+        self._runnable_ns = 0  # at the start of this interval
+        self._pause_ns = -NEVER_NS, -NEVER_NS  # the start and the end of the latest pause
         self._takeover_ns = -NEVER_NS  # the latest
         self._sample, self._min_latency_ns = 0.0, 0  # of the previous interval
         self._latencies_ns: list[int] = []  # of this interval's decisions
@@ -148,13 +156,17 @@ class WorkerLoad:
         is_recent = self._interval_start_ns < self._takeover_ns + _HOLD_NS
         return is_recent and self.level >= LoadLevel.ECONOMY
 
-    def find_resume_ns(self, now_ns: int) -> int:
-        """Return the time since which this worker has run without a pause, however slowly."""
-        return now_ns if now_ns - self._record_ns > _MIN_PAUSE_NS else self._resume_ns
+    def find_pause_ns(self, now_ns: int) -> tuple[int, int]:
+        """Return the start and the end of this worker's latest pause, however slowly it runs."""
+        if (gap_ns := now_ns - self._record_ns) <= _MIN_PAUSE_NS:
+            return self._pause_ns
+        runnable_ns = self._read_runnable_ns(now_ns) - self._runnable_ns
+        is_starved = gap_ns <= min(2 * runnable_ns, _MAX_STARVATION_NS)
+        return self._pause_ns if is_starved else (self._record_ns, now_ns)
 
     def record_work(self, start_ns: int, now_ns: int) -> None:
         """Record that frame work was running or overdue since start_ns. Overlaps count once."""
-        self._resume_ns, self._record_ns = self.find_resume_ns(now_ns), now_ns
+        self._pause_ns, self._record_ns = self.find_pause_ns(now_ns), now_ns
         if start_ns < now_ns:
             self.busy_ns += now_ns - max(start_ns, self._work_end_ns)
             self._work_end_ns = now_ns
@@ -187,6 +199,7 @@ class WorkerLoad:
     def _finish_interval(self, now_ns: int) -> None:
         sample = (self.busy_ns - self._interval_busy_ns) / (now_ns - self._interval_start_ns)
         self._interval_start_ns, self._interval_busy_ns = now_ns, self.busy_ns
+        self._runnable_ns = self._read_runnable_ns(now_ns)
         self.utilization += _SMOOTHING * (min(sample, 1.0) - self.utilization)
         sustained_sample, self._sample = min(sample, self._sample), sample
         if self._latencies_ns:

@@ -8,10 +8,9 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
-from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.invariants import fail_invariant
+from polefuse.replication.limits import PLAN_SCOPE_FRAMES
 from polefuse.storage.frame_set import FrameSet
-from polefuse.storage.requests import EpochsRecord
 from polefuse.storage.values import NO_FRAME, NO_HISTORY, Configuration, Epoch, Span
 
 # Older epochs drop their application payload, unless build_outage needs it.
@@ -36,7 +35,7 @@ class EpochList:
         build_outage: Returns a configuration's outage outcome by the rules of this release.
         checksum: 0 while items is empty.
         expiry_frame: The highest Epoch.expiry_frame.
-        paused_frame: See Learner.learn_epochs.
+        paused_frame: See EpochLog.learn_epochs.
         restored_target: The target with which a restore resumed service. Its epoch may be lost.
         stale_frames: The frames that a quorum may have decided without knowing their epoch.
     """
@@ -60,12 +59,23 @@ class EpochList:
                 return epoch
         return None
 
-    def find_assumed_epoch(self, span: Span) -> Epoch | None:
-        """Return the epoch whose settings the proposer of span used."""
-        epoch, revision = self.get_epoch(span.start), span.value.revision
-        while epoch and revision not in (0, epoch.configuration.revision):
+    def find_assumed_epoch(self, span: Span, frame: int) -> Epoch | None:
+        """Return the epoch whose settings the proposer of span used for frame, or planned with."""
+        epoch, value = self.get_epoch(frame), span.value
+        is_later = epoch and epoch.first_frame > span.start
+        if epoch and is_later and value.plan_revision in (0, epoch.configuration.revision):
+            return epoch
+        while epoch and value.revision not in (0, epoch.configuration.revision):
             epoch = self.get_epoch(epoch.first_frame - 1)
-        return epoch or self.get_epoch(span.start)
+        return epoch or self.get_epoch(frame)
+
+    def is_stale(self, span: Span) -> bool:
+        """Return whether the proposer of span lacked an epoch on which its value depends."""
+        value, frame = span.value, span.start
+        return not (
+            value.revision in (0, self.get_revision(frame))
+            and value.plan_revision in (0, self.get_plan_revision(frame))
+        )
 
     def get_revision(self, frame: int) -> int:
         """Return the revision of the epoch that contains frame; 0 if unknown."""
@@ -73,8 +83,8 @@ class EpochList:
         return epoch.configuration.revision if epoch else 0
 
     def get_plan_revision(self, frame: int) -> int:
-        """Return the revision of the last frame that the value of frame plans; 0 if unknown."""
-        return self.get_revision(frame + PLAN_HORIZON_FRAMES)
+        """Return the revision of the last frame that depends on frame's value; 0 if unknown."""
+        return self.get_revision(frame + PLAN_SCOPE_FRAMES)
 
     def get_members(self, frame: int) -> tuple[int, ...]:
         """Return the voters of frame in priority order; none before the first epoch."""
@@ -100,11 +110,6 @@ class EpochList:
                     unknown_frame = known.find_absent(self.items[0].first_frame)
                     return restored if unknown_frame < epoch.first_frame else None
         return restored
-
-    def build_record(self, known: FrameSet) -> EpochsRecord:
-        """Return the record from which Learner.restore_epochs rebuilds this state."""
-        stale_bounds, restored = self.stale_frames.bounds.copy(), self.find_pending_restore(known)
-        return EpochsRecord(self.items, self.paused_frame, stale_bounds, restored)
 
     def mark_missed_epochs(self, previous: list[Epoch], stop_frame: int) -> None:
         """Add to stale_frames those before stop_frame in the epochs that previous lacks."""

@@ -36,7 +36,7 @@ class Peer(msgspec.Struct, frozen=True, gc=False):
 
 
 class Membership:
-    """What the roles of a replica read. Only the Learner may change epochs."""
+    """What the roles of a replica read. Only the EpochLog may change epochs."""
 
     def __init__(
         self, identity: Owner, target: Configuration, timeline: Timeline, epochs: EpochList

@@ -1,9 +1,17 @@
 """Moves the group to its target configuration: founding, epoch changes and retirement."""
 
-from polefuse.constants import REPLICA_COUNT
+from polefuse.constants import FRAME_PERIOD_NS, REPLICA_COUNT
+from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.consensus.decision_stream import DecisionStream
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.interface import Permit
-from polefuse.replication.limits import EPOCH_LEAD_FRAMES, MAX_SEAL_LEAD_FRAMES, SEAL_RETRY_FRAMES
+from polefuse.replication.limits import (
+    CLOCK_ERROR_BOUND_NS,
+    EPOCH_LEAD_FRAMES,
+    MAX_SEAL_LEAD_FRAMES,
+    SEAL_RETRY_FRAMES,
+)
+from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Epochs, Seal, Sealed
 from polefuse.replication.outbox import Outbox
@@ -25,17 +33,23 @@ class Reconfigurer:
 
     def __init__(
         self,
+        timeline: Timeline,
         membership: Membership,
         outbox: Outbox,
         fence: Fence,
         learner: Learner,
+        stream: DecisionStream,
+        epoch_log: EpochLog,
         losses: DiskLosses,
         site_first_frame: int,
     ) -> None:
+        self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
         self._fence = fence
         self._learner = learner
+        self._stream = stream
+        self._epoch_log = epoch_log
         self._losses = losses
         self._permitted_history_id = NO_HISTORY
         self._site_first_frame = self._first_frame = site_first_frame
@@ -73,14 +87,29 @@ class Reconfigurer:
 
     def _accept_losses(self, permit: Permit) -> None:
         losses, learner = self._losses, self._learner
+        if permit.absent_nodes and not self._confirms_clock(permit):
+            return  # The absent member may have served frames that are ahead of this clock.
         is_pending = self._membership.epochs.find_pending_restore(learner.known) is not None
-        if learner.stream_frame == NO_FRAME or is_pending:
-            learner.record_restore(self._membership.target)
+        if self._stream.next_frame == NO_FRAME or is_pending:
+            self._epoch_log.record_restore(self._membership.target)
         if permit.current_frame is not None and losses.discard_future_confirmations(
-            permit.current_frame, self._fence.highest_frame
+            permit, self._fence.highest_frame
         ):
             self._fence.reset_frame(max(learner.damaged.bounds, default=0) - 1)
-        losses.accept_losses(permit.retiring_nodes)
+        losses.accept_losses(permit)
+
+    def _confirms_clock(self, permit: Permit) -> bool:
+        """Return whether the group clock agrees with the administrator's."""
+        if permit.current_frame is None or not self._timeline.clock.is_synchronized:
+            return False
+        error_frames = abs(permit.current_frame - self._timeline.get_current_frame())
+        return error_frames * FRAME_PERIOD_NS <= CLOCK_ERROR_BOUND_NS
+
+    def _learn_epochs(self, epochs: list[Epoch]) -> None:
+        was_empty = not self._membership.epochs.items
+        self._epoch_log.learn_epochs(epochs)
+        if was_empty and epochs and epochs[0].history_id == self._permitted_history_id:
+            self._fence.witness_all_frames()
 
     def found_sector(self) -> None:
         """Found it if all three members are empty: two may be a lost disk and a new node."""
@@ -96,7 +125,7 @@ class Reconfigurer:
         is_founded = any(peer.summary.epoch_checksum for peer in self._membership.peers.values())
         if not is_founded and agreeing_nodes.issuperset(self._membership.target.members):
             epoch = Epoch(self._first_frame, self._membership.target, self._permitted_history_id)
-            self._learner.learn_epochs([epoch])
+            self._learn_epochs([epoch])
 
     def is_founding_pinned(self) -> bool:
         """Return whether its epoch may have decided a frame."""
@@ -114,8 +143,8 @@ class Reconfigurer:
         if own and other and own[0].configuration.revision != other[0].configuration.revision:
             if not self._yields_founding(node, message):
                 return
-            self._learner.discard_founding_epoch()
-        self._learner.learn_epochs(other)
+            self._epoch_log.discard_epochs()
+        self._learn_epochs(other)
 
     def _yields_founding(self, node: int, message: Epochs) -> bool:
         if self._learner.known.bounds:

@@ -8,6 +8,7 @@ from polefuse.constants import FRAME_PERIOD_NS, PLAN_LEAD_FRAMES, SECOND_NS
 from polefuse.replication.clock.group_clock import MAX_STEP_NS
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.consensus.vote_writer import VoteWriter
+from polefuse.replication.interface import Permit
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Summary
@@ -44,15 +45,13 @@ class DiskLosses:
         self, timeline: Timeline, membership: Membership, writer: VoteWriter, damaged: FrameSet
     ) -> None:
         self.record = NO_LOSSES
-        # Frames that were served, and whose votes a second disk has lost without noticing it.
-        self.withheld = FrameSet()
         self._damaged = damaged
         self._timeline = timeline
         self._membership = membership
         self._writer = writer
         self._start_ns = timeline.now.monotonic_ns
         self._accepted_stop = self._permit_expiry_ns = 0
-        self._retiring_nodes: tuple[int, ...] = ()  # of the latest permit
+        self._permit = Permit()  # the latest that accepts losses
         self._discarded_confirmations: set[tuple[int, int]] = set()
         self._announced_stop: int | None = None  # of this run's own confirmation
 
@@ -78,7 +77,15 @@ class DiskLosses:
     @property
     def may_abandon_frames(self) -> bool:
         """Whether a permit applies, and every retiring replica has reported what it holds."""
-        return self.has_permit and self._list_reporting_nodes().issuperset(self._retiring_nodes)
+        return self.has_permit and self._list_reporting_nodes().issuperset(
+            self._permit.retiring_nodes
+        )
+
+    @property
+    def absent_nodes(self) -> set[int]:
+        """The unreachable members whose disks a permit gives up. They count as empty disks."""
+        nodes = self._permit.absent_nodes if self._permit.absent_nodes and self.has_permit else ()
+        return {node for node in nodes if not self._membership.is_reachable(node)}
 
     @property
     def is_durable(self) -> bool:
@@ -114,16 +121,16 @@ class DiskLosses:
         self.record = LossRecord(lost.bounds, merged)
         return True
 
-    def confirm_disk(self, witness: int | None) -> None:
+    def confirm_disk(self, confirmer: int | None) -> None:
         """Limit this disk's loss to the frames on which an earlier run could have voted.
 
-        witness is the node of a confirmed member, or None for an administrator. The member must
+        confirmer is the node of a confirmed member, or None for an administrator. The member must
         hold the confirmation first, since it will have to tell a returning disk about this one.
         """
         node, epochs = self._membership.node, self._membership.epochs
         if self.is_confirmed or not (epochs.items and self._timeline.clock.is_synchronized):
             return
-        summaries = [] if witness is None else self._list_witness_summaries(witness)
+        summaries = [] if confirmer is None else self._list_confirming_summaries(confirmer)
         if summaries is None:
             return
         stop = self.record.find_confirmed_frame(node)
@@ -169,21 +176,25 @@ class DiskLosses:
         if not self.is_confirmed:
             self._save_record(LossRecord([], self.record.confirmations))
 
-    def discard_future_confirmations(self, permit_frame: int, highest_frame: int) -> bool:
+    def discard_future_confirmations(self, permit: Permit, highest_frame: int) -> bool:
         """Drop the confirmations that a run with clocks far ahead has left, and return whether any.
 
         They would fence the sector until that time. They count as future only if the group's clock
         and the administrator's agree on that, and no member has a vote or a result of the future.
         """
         membership = self._membership
-        limit = max(self._timeline.get_current_frame(), permit_frame) + _FUTURE_MARGIN_FRAMES
+        limit = (
+            max(self._timeline.get_current_frame(), permit.current_frame or 0)
+            + _FUTURE_MARGIN_FRAMES
+        )
         future = {item for item in self.record.confirmations if item[0] > limit}
         summaries = membership.get_current_summaries()
         peers = {*membership.epochs.get_members(MAX_FRAME)} - {membership.node}
         if not (
             future
             and self._timeline.clock.is_synchronized
-            and summaries.keys() >= peers - {*membership.target.destroyed_nodes}
+            and summaries.keys()
+            >= peers - {*membership.target.destroyed_nodes, *permit.absent_nodes}
             and max([highest_frame, *(item.highest_frame for item in summaries.values())]) < limit
         ):
             return False
@@ -196,10 +207,10 @@ class DiskLosses:
         self._save_record(LossRecord(lost.bounds, confirmations))
         return True
 
-    def accept_losses(self, retiring_nodes: tuple[int, ...]) -> None:
+    def accept_losses(self, permit: Permit) -> None:
         """Let this run decide the frames that are uncertain now, as lost."""
-        self.confirm_disk(witness=None)
-        self._retiring_nodes = retiring_nodes
+        self.confirm_disk(confirmer=None)
+        self._permit = permit
         self._permit_expiry_ns = self._timeline.now.monotonic_ns + _PERMIT_LIFETIME_NS
         stops = [stop for stop, _ in self.record.confirmations]
         self._accepted_stop = max(
@@ -215,11 +226,6 @@ class DiskLosses:
             if intact_count == len(members) - 1:
                 return False
         return bool(members)
-
-    def has_lost_voter(self, frame: int, voted: Mapping[int, LossRecord]) -> bool:
-        """Return whether any voter of frame may have lost its vote on it."""
-        members = self._membership.epochs.get_members(frame)
-        return any(self._may_have_lost(node, frame, voted) for node in members)
 
     def count_lost_disks(self, nodes: Set[int], frame: int) -> int:
         """Return how many of nodes may vote with a disk that has lost frame."""
@@ -239,11 +245,8 @@ class DiskLosses:
         return may_restore and self.has_permit and stop <= self._accepted_stop
 
     def count_uncertain_frames(self, frames: FrameSet) -> int:
-        """Return how many of frames are uncertain, abandoned, or withheld by any replica."""
-        others = frames.subtract(self.withheld)
-        for summary in self._membership.get_current_summaries().values():
-            others = others.subtract(FrameSet(summary.withheld_bounds))
-        counted = frames.subtract(others)
+        """Return how many of frames are uncertain or abandoned."""
+        counted = FrameSet()
         for start, stop in self.list_uncertain_ranges(frames) + self.list_abandoned_ranges(frames):
             counted.add_range(start, stop)
         return counted.count_frames()
@@ -263,7 +266,8 @@ class DiskLosses:
         membership, ranges = self._membership, []
         if not frames.bounds or membership.is_change_pending:
             return []
-        if not self._list_reporting_nodes().issuperset(membership.epochs.get_members(MAX_FRAME)):
+        nodes = self._list_reporting_nodes() | self.absent_nodes
+        if not nodes.issuperset(membership.epochs.get_members(MAX_FRAME)):
             return []
         for epoch, successor in itertools.pairwise(membership.epochs.items):
             voters = {*epoch.configuration.members} - {*membership.target.destroyed_nodes}
@@ -287,16 +291,16 @@ class DiskLosses:
         summaries = membership.get_current_summaries()
         return {membership.node, *(node for node in summaries if membership.peers[node].is_fresh)}
 
-    def _list_witness_summaries(self, witness: int) -> list[Summary] | None:
+    def _list_confirming_summaries(self, confirmer: int) -> list[Summary] | None:
         """Return the summaries of the members that must hold a confirmation, once all are fresh.
 
-        A witness whose own loss has not ended may leave with this disk, and a clock that is not
+        A confirmer whose own loss has not ended may leave with this disk, and a clock that is not
         confirmed cannot bound the loss by the time. Either of them needs all other members.
         """
-        membership, nodes = self._membership, {witness}
-        peers, summary = membership.peers, membership.peers[witness].summary
+        membership, nodes = self._membership, {confirmer}
+        peers, summary = membership.peers, membership.peers[confirmer].summary
         has_time = summary.held_back_ns is not None or self._timeline.clock.is_confirmed
-        lost_frame = summary.losses.find_confirmed_frame(witness) - 1
+        lost_frame = summary.losses.find_confirmed_frame(confirmer) - 1
         if lost_frame in FrameSet(summary.losses.lost_bounds) or not has_time:
             nodes.update(membership.epochs.get_members(MAX_FRAME))
             nodes.difference_update((membership.node, *membership.target.destroyed_nodes))
@@ -308,6 +312,8 @@ class DiskLosses:
         if node in membership.destroyed_nodes:
             return not self._is_earlier_destruction(node, frame)
         if node == membership.node and frame in self._damaged:
+            return True
+        if node in self._permit.absent_nodes and node in self.absent_nodes:
             return True
         if node != membership.node:
             confirmed_frame = record.find_confirmed_frame(node) if record.confirmations else 0

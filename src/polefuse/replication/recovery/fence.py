@@ -3,7 +3,7 @@
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication.clock.group_clock import MAX_STEP_NS
 from polefuse.replication.clock.timeline import Timeline
-from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS
+from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, EARLIEST_VOTE_NS
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Summary
 from polefuse.storage.limits import MAX_FRAME
@@ -16,16 +16,38 @@ class Fence:
     A lost vote matters only if another member proposed or voted on the same frame, so the
     highest frames of both peers and of the local disk bound it. With one peer, or one whose seal
     may hide other members, the clock bounds it, because acceptors do not vote on future frames.
+
+    The peers may have been rolled back too, so no report lowers the fence below witness_frame.
+
+    Attributes:
+        frame: The newest fenced frame.
+        witness_frame: The first frame on which no earlier process of this node can have voted.
+        highest_frame: The newest frame that this replica proposed, voted on or learned.
+        reported_frame: The same for its earlier processes, once both peers have bounded it.
     """
 
     def __init__(self, timeline: Timeline, membership: Membership) -> None:
         self._timeline = timeline
         self._membership = membership
-        self.frame = self._restart_frame = MAX_FRAME  # frame is the newest fenced frame
-        self.highest_frame = NO_FRAME  # that this replica proposed, voted on or learned
+        self.frame = self._restart_frame = self.witness_frame = MAX_FRAME
+        self.highest_frame = self.reported_frame = NO_FRAME
+        self._start_ns: int | None = timeline.now.monotonic_ns  # None for the first process
         self._lost_frame = NO_FRAME
         self._is_exact = False
         self._reports: dict[int, Summary] = {}
+
+    def update_witness_frame(self) -> None:
+        """Follow the group clock, which has received a sample."""
+        timeline = self._timeline
+        if self._start_ns is not None and timeline.clock.is_synchronized:
+            start_ns = self._start_ns + timeline.clock.offset_ns
+            self.witness_frame = timeline.get_frame_at(start_ns - EARLIEST_VOTE_NS) + 1
+            self._update_frame()
+
+    def witness_all_frames(self) -> None:
+        """Note that this process has taken part in the bootstrap, so no earlier one has voted."""
+        self._start_ns, self.witness_frame = None, 0
+        self._update_frame()
 
     def observe_frame(self, frame: int) -> None:
         """Raise highest_frame, by which this replica and its peers bound their fences."""
@@ -60,10 +82,14 @@ class Fence:
         )
         if {self._membership.node, *reports} >= {*self._membership.epochs.get_members(MAX_FRAME)}:
             self._is_exact = True
+            self.reported_frame = max(item.highest_frame for item in (summary, *reports.values()))
         else:
             bound = max(bound, self._compute_clock_bound(summary))
         self._restart_frame = min(self._restart_frame, bound)
-        self.frame = max(self._restart_frame, self._lost_frame)
+        self._update_frame()
+
+    def _update_frame(self) -> None:
+        self.frame = max(self._restart_frame, self._lost_frame, self.witness_frame - 1)
 
     def _compute_clock_bound(self, summary: Summary) -> int:
         clock, wall_times_ns = self._timeline.clock, (self._timeline.now.wall_ns, summary.wall_ns)

@@ -58,14 +58,12 @@ def _parse_integer(name: str, text: str | None) -> int:
     return max(-1, min(int(text), MAX_FRAME - 1))
 
 
-def _build_read_error(
-    status: ReadStatus, frame: int, stop_frame: int = 0, reason: str = ""
-) -> ApiError:
+def _build_read_error(status: ReadStatus, frame: int, stop_frame: int = 0) -> ApiError:
     http_status, description = READ_ERRORS[status]
     if stop_frame and status is ReadStatus.LOST:
         message = f"frame {frame} {description}; the loss ends before frame {stop_frame}"
         return ApiError(http_status, message, next_frame=stop_frame)
-    return ApiError(http_status, f"frame {frame} {description}" + (reason and f": {reason}"))
+    return ApiError(http_status, f"frame {frame} {description}")
 
 
 def _select_binary_type(request: web.Request, offered: list[str]) -> str | None:
@@ -169,7 +167,7 @@ class ResultEndpoints:
         if (outcome := driver.feed.get_recent_outcome(frame)) is None:
             answer = await self._read_outcomes(driver, frame, frame)
             if answer.status != ReadStatus.FOUND:
-                raise _build_read_error(answer.status, frame, answer.stop_frame, answer.reason)
+                raise _build_read_error(answer.status, frame, answer.stop_frame)
             outcome = answer.outcomes[0]
             await self.throttle.acquire_slice()
         if (result := render_result(outcome, frame, intersection)) is None:
@@ -252,7 +250,7 @@ class ResultEndpoints:
             answer = await self._read_outcomes(driver, frame, last_frame)
             if answer.status != ReadStatus.FOUND:
                 if not response.prepared:
-                    raise _build_read_error(answer.status, frame, answer.stop_frame, answer.reason)
+                    raise _build_read_error(answer.status, frame, answer.stop_frame)
                 break
             if not response.prepared:
                 await _start_response(request, response)

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import time
 from collections.abc import Collection
 from pathlib import Path
 from typing import Final
@@ -47,3 +48,9 @@ def get_core_wait_meter() -> CoreWaitMeter | None:
         return CoreWaitMeter(Path("/proc"), os.sched_getaffinity(0))
     except (OSError, AttributeError):  # Only Linux has sched_getaffinity.
         return None
+
+
+def read_runnable_ns(now_ns: int) -> int:
+    """Return the total time for which this worker's event loop has run or waited for a core."""
+    meter = get_core_wait_meter()
+    return time.thread_time_ns() + (meter.read_total_ns(now_ns) if meter else 0)

@@ -14,7 +14,6 @@ from polefuse.config.pole_edits import fill_empty_sector
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.node_api.status import LATENCY_BOUNDS_S, HostedSectorStatus, ServingStatus
-from polefuse.replication.clock.host_clock import KernelClock
 from polefuse.replication.interface import (
     Decision,
     Effects,
@@ -120,7 +119,6 @@ class SectorDriver:
             self._read_clocks(),
             worker_load,
             context.bundles.loaded,
-            KernelClock(),
         )
         self._trace = TraceRing(context.node.id, sector.phase_ns)
         self._replica.outcomes.observe_abstains = self._trace.record_abstains

@@ -45,6 +45,7 @@ from polefuse.server.network.pole_socket import PoleSocket
 from polefuse.server.network.sockets import WorkerListeners
 from polefuse.server.network.tls import TlsContexts
 from polefuse.server.runtime.control import SupervisorChannel
+from polefuse.server.runtime.core_wait import read_runnable_ns
 from polefuse.server.runtime.heap import collapse_huge_pages, release_free_pages, use_single_arena
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.scheduler import CHECK_INTERVAL_NS, Scheduler
@@ -90,7 +91,7 @@ class _Worker:
         self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
         self._check_count = self._outdated_check_count = 0
         self._identities = identities = PeerIdentities(context.node.id, context.data_directory.path)
-        self._worker_load = load = WorkerLoad()
+        self._worker_load = load = WorkerLoad(read_runnable_ns)
         self._reporter = StatusReporter(
             context.status,
             self._links,

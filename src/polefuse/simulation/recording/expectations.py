@@ -1,5 +1,6 @@
 """Records of what a run should deliver: its frames, poles, budgets and ground truth."""
 
+import itertools
 from collections.abc import Mapping
 
 import numpy as np
@@ -10,7 +11,7 @@ from polefuse.evaluation.records import RecordBuffer
 from polefuse.simulation.event_targets import select_subscribers
 from polefuse.simulation.replay.files import load_recording
 from polefuse.simulation.replay.world import ReplayFrame, World
-from polefuse.simulation.scenario import BaseEvent, StallSubscribers
+from polefuse.simulation.scenario import BaseEvent, KillNode, StallSubscribers
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.site_history import find_sector
 from polefuse.simulation.world.sector_world import WorldFrame
@@ -81,6 +82,7 @@ def record_expectations(
             "frame": frames,
             "budget_bytes": budget_bytes,
             "multiple_faults": _count_faulty_replicas(context, resolved_nodes, offsets_ns) > 1,
+            "may_be_lost": _mark_unprovable_frames(context, resolved_nodes, offsets_ns),
             "expires_ns": capture_ns + context.site.retention_frames * FRAME_PERIOD_NS,
         },
     )
@@ -143,3 +145,22 @@ def _count_faulty_replicas(
             is_faulty[node] |= _mark_affected_frames(event, _NODE_RECOVERY_NS, offsets_ns)
     counts: NDArray[np.int64] = np.sum(list(is_faulty.values()), axis=0)
     return counts
+
+
+def _mark_unprovable_frames(
+    context: SectorContext, resolved_nodes: Mapping[int, int], offsets_ns: NDArray[np.int64]
+) -> NDArray[np.bool_]:
+    """Mark the last frames before overlapping kills of two replicas, of which one loses data."""
+    members = {item.node for item in context.sector.replicas}
+    events = ((context.scenario.events[index], node) for index, node in resolved_nodes.items())
+    kills = [
+        (item, node) for item, node in events if isinstance(item, KillNode) and node in members
+    ]
+    is_marked = np.zeros(len(offsets_ns), np.bool_)
+    for (loss, node), (other, other_node) in itertools.permutations(kills, 2):
+        if node != other_node and loss.disk not in ("intact", "power_loss"):
+            is_faulty = _mark_affected_frames(loss, _NODE_RECOVERY_NS, offsets_ns)
+            is_faulty &= _mark_affected_frames(other, _NODE_RECOVERY_NS, offsets_ns)
+            ages_ns = min(loss.start_offset_ns, other.start_offset_ns) - offsets_ns
+            is_marked |= is_faulty.any() & (ages_ns >= 0) & (ages_ns <= DEADLINE_NS)
+    return is_marked

@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from enum import Enum
 from random import Random
 from typing import Final
@@ -10,7 +10,11 @@ from typing import Final
 from polefuse.constants import SECOND_NS
 from polefuse.replication.interface import Permit, ReadStatus
 from polefuse.simulation.memory_disk import DiskSnapshot, MemoryDisk
-from polefuse.simulation.schedules.checkers import find_violations
+from polefuse.simulation.schedules.checkers import (
+    find_violations,
+    index_first_deliveries,
+    list_intact_voters,
+)
 from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
 from polefuse.simulation.schedules.environment import ObservedDisk
 from polefuse.simulation.schedules.schedule import (
@@ -20,7 +24,7 @@ from polefuse.simulation.schedules.schedule import (
     Schedule,
     draw_duration_ns,
 )
-from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME, Trace
+from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME, DataLoss, Reread
 from polefuse.storage.copy_detection import RESTORED_MARKER_NAME
 from polefuse.storage.executor import Storage
 from polefuse.storage.replica_directory import ReplicaLocation
@@ -144,6 +148,14 @@ def _build_foreign_disk(location: ReplicaLocation, history_id: int) -> DiskSnaps
     return disk.take_snapshot()
 
 
+def _list_losses(rereads: list[Reread], frames: set[int]) -> list[Reread]:
+    return [
+        item
+        for item in rereads
+        if item.answer.status is ReadStatus.LOST and item.answer.first_frame in frames
+    ]
+
+
 class AccidentCluster(Cluster):
     """Plays an accident. When it is over, the administrator runs `polefuse site restore`."""
 
@@ -160,68 +172,52 @@ class AccidentCluster(Cluster):
 
     def find_violations(self) -> dict[str, str]:
         """Play the accident, and return the first violation of each checker that fails."""
-        violations = find_violations(self._omit_erased_results(self.run_schedule()))
-        for checker in (
-            self.check_losses,
-            self.check_newest_losses,
-            self.check_erased_results,
-            self.check_foreign_files,
-        ):
+        violations = find_violations(self.run_schedule())
+        for checker in (self.check_losses, self.check_unaccepted_losses, self.check_foreign_files):
             if (text := next(checker(), None)) is not None:
                 violations[checker.__name__] = text
         return violations
 
     def check_losses(self) -> Iterator[str]:
-        """A result that a surviving node had stored before the copies never reads as lost."""
-        margin_ns = 0 if self._destroyed_node is None else _STORAGE_DELAY_NS
-        return self._find_losses(margin_ns, self._destroyed_node)
+        """In the end, a result from before the copies never reads as lost.
 
-    def check_newest_losses(self) -> Iterator[str]:
-        """Beside a destroyed node, no other result from before the copies does either."""
-        if self._destroyed_node is not None:
-            yield from self._find_losses(0, None)
+        Beside a destroyed node, it may if no other had stored it. check_lost_frames limits that.
+        """
+        trace, destroyed_node = self.environment.trace, self._destroyed_node
+        copy_ns = min(self._accident.copy_times_ns.values())
+        stop_ns = copy_ns if destroyed_node is None else copy_ns - _STORAGE_DELAY_NS
+        frames = {
+            item.decision.frame
+            for item in trace.deliveries
+            if item.time_ns < stop_ns and item.node != destroyed_node
+        }
+        rereads = _list_losses(trace.rereads, frames)
+        if rereads and not all(kind.is_permanent for kind in self._accident.kinds.values()):
+            # The last vote on a volume that was not mounted replaces the loss after its return.
+            self.environment.run_until(self.environment.now_ns + 2 * _STORAGE_DELAY_NS)
+            read_count = len(trace.rereads)
+            self._reread_history(max(frames) + 1)
+            rereads = _list_losses(trace.rereads[read_count:], frames)
+        for reread in rereads:
+            yield f"a saved result is lost in {reread}"
 
-    def check_erased_results(self) -> Iterator[str]:
-        """The results that a traceless accident has erased pass every checker too."""
-        if self._accident.is_traceless:
-            yield from find_violations(self.environment.trace).values()
+    def check_unaccepted_losses(self) -> Iterator[str]:
+        """A result whose disks are both known to be lost waits for one of them, or a restore."""
+        trace = self.environment.trace
+        first_deliveries = index_first_deliveries(trace)
+        for reread in () if self._accident.is_traceless else trace.rereads:
+            delivery, time_ns = first_deliveries.get(reread.answer.first_frame), reread.time_ns
+            if reread.answer.status is ReadStatus.LOST and delivery and delivery.decision.author:
+                losses = [
+                    item for item in trace.data_losses if item.time_ns <= time_ns < item.return_ns
+                ]
+                if not (trace.is_restored(time_ns) or list_intact_voters(trace, delivery, losses)):
+                    yield f"no restore has accepted the loss in {reread}"
 
     def check_foreign_files(self) -> Iterator[str]:
         """A misplaced file is neither changed nor deleted."""
         for name in self._changed_foreign_files:
             yield f"the misplaced file {name} was changed or deleted"
-
-    def _find_losses(self, margin_ns: int, ignored_node: int | None) -> Iterator[str]:
-        trace, copy_ns = self.environment.trace, min(self._accident.copy_times_ns.values())
-        frames = {
-            item.decision.frame
-            for item in trace.deliveries
-            if item.time_ns < copy_ns - margin_ns and item.node != ignored_node
-        }
-        for reread in trace.rereads:
-            if reread.answer.status is ReadStatus.LOST and reread.answer.first_frame in frames:
-                yield f"a saved result is lost in {reread}"
-
-    def _omit_erased_results(self, trace: Trace) -> Trace:
-        """Return trace without the results of which a traceless accident left no stored copy."""
-        accident = self._accident
-        if not accident.is_traceless:
-            return trace
-        copy_ns = min(accident.copy_times_ns.values())
-        loss_ns = max(fault.at_ns for fault in (*accident.starts, *accident.ends))
-        restarted_nodes = {f.node for f in accident.schedule.faults if f.kind is FaultKind.CRASH}
-        kept_frames = {
-            item.decision.frame
-            for item in trace.deliveries
-            if item.time_ns < (copy_ns if item.node in restarted_nodes else loss_ns)
-        }
-        deliveries = [
-            item
-            for item in trace.deliveries
-            if item.time_ns > loss_ns or item.decision.frame in kept_frames
-        ]
-        rereads = [item for item in trace.rereads if not copy_ns <= item.time_ns <= loss_ns]
-        return replace(trace, deliveries=deliveries, rereads=rereads)
 
     def _take_copy(self, node: int) -> None:
         self._copies[node] = self.disks[node].take_snapshot()
@@ -253,10 +249,21 @@ class AccidentCluster(Cluster):
             host_record if self._accident.keeps_host_records else b""
         )
 
+    def _list_data_losses(self, node: int) -> list[DataLoss]:
+        """Return the loss of node that starts now, and that of a replacement disk at its end."""
+        accident, now_ns = self._accident, self.environment.now_ns
+        kept_ns = accident.copy_times_ns[node] if accident.kinds[node].is_permanent else 0
+        loss = DataLoss(now_ns, node, kept_ns)
+        if end := next((fault for fault in accident.ends if fault.node == node), None):
+            end_ns = end.at_ns + end.duration_ns
+            return [loss._replace(return_ns=end_ns), loss._replace(time_ns=end_ns, kept_ns=now_ns)]
+        return [loss]
+
     def _replace_disk(self, node: int) -> None:
         disk, kind = self.disks[node], self._accident.kinds[node]
         self._log_event(f"the disk of node {node} becomes {kind.value}")
         foreign = _build_foreign_disk(ReplicaLocation(sector=1), HISTORY_ID)
+        self.environment.trace.data_losses += self._list_data_losses(node)
         if kind is AccidentKind.FILE_COPY:
             disk.restore_snapshot(self._copies[node])
         elif kind is AccidentKind.SNAPSHOT:

@@ -3,12 +3,14 @@
 from collections.abc import Callable, Iterator
 from typing import Final
 
-from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, PLAN_HORIZON_FRAMES
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, PLAN_LEAD_FRAMES
+from polefuse.replication.clock.group_clock import MAX_STEP_NS
 from polefuse.replication.interface import ReadStatus
 from polefuse.simulation.schedules.schedule import WARM_UP_NS, FaultKind
 from polefuse.simulation.schedules.trace import (
     FIRST_FRAME,
     OUTAGE_OUTCOME,
+    DataLoss,
     Delivery,
     Trace,
     get_capture_ns,
@@ -34,7 +36,9 @@ def check_agreement(trace: Trace) -> Iterator[str]:
     first_deliveries = index_first_deliveries(trace)
     for delivery in trace.deliveries:
         first = first_deliveries[delivery.decision.frame]
-        if (delivery.decision, delivery.revision) != (first.decision, first.revision):
+        # A value for a range of frames names neither an owner nor a revision.
+        has_other_revision = delivery.decision.next_owner and delivery.revision != first.revision
+        if delivery.decision != first.decision or has_other_revision:
             yield f"{delivery} differs from {first}"
     outcomes = {frame: item.decision.outcome for frame, item in first_deliveries.items()}
     for reread in trace.rereads:
@@ -52,12 +56,42 @@ def check_validity(trace: Trace) -> Iterator[str]:
 
 
 def check_plans(trace: Trace) -> Iterator[str]:
-    """A delivered plan was made with the budget of the frame that it plans."""
+    """All delivered plans for a frame use one budget: that of the frame's own value."""
     first_deliveries = index_first_deliveries(trace)
-    for frame, delivery in first_deliveries.items():
-        planned = first_deliveries.get(frame + PLAN_HORIZON_FRAMES)
-        if planned and delivery.decision.plan not in (b"", b"%d" % planned.revision):
-            yield f"{delivery} plans a frame of revision {planned.revision}"
+    revisions = {
+        key: item.revision for key, item in first_deliveries.items() if item.decision.author
+    }
+    for delivery in first_deliveries.values():
+        for planned_frame, revision in _list_planned_revisions(delivery):
+            if revisions.setdefault(planned_frame, revision) != revision:
+                yield f"{delivery} plans a frame of revision {revisions[planned_frame]}"
+
+
+def check_revisions(trace: Trace) -> Iterator[str]:
+    """Only after a restart can a quorum lack an epoch, and only with lost data does it go back."""
+    first_deliveries, newest_revision = index_first_deliveries(trace), 0
+    for delivery in trace.deliveries:
+        if not any(restart.time_ns < delivery.time_ns for restart in trace.restarts):
+            used = [
+                (delivery.decision.frame, delivery.revision),
+                *_list_planned_revisions(delivery),
+            ]
+            for frame, revision in used:
+                other = (
+                    delivery if frame == delivery.decision.frame else first_deliveries.get(frame)
+                )
+                if other and revision != other.decided_revision:
+                    yield f"{delivery} ignores the epoch of {other}"
+    for _, delivery in sorted(first_deliveries.items()):
+        if delivery.decision.author and not trace.data_losses:
+            if delivery.revision < newest_revision:
+                yield f"{delivery} follows a frame of revision {newest_revision}"
+            newest_revision = delivery.revision
+
+
+def _list_planned_revisions(delivery: Delivery) -> list[tuple[int, int]]:
+    revisions = map(int, delivery.decision.plan.split())
+    return list(enumerate(revisions, delivery.decision.frame + PLAN_LEAD_FRAMES))
 
 
 def check_durability(trace: Trace) -> Iterator[str]:
@@ -92,11 +126,69 @@ def check_read_statuses(trace: Trace) -> Iterator[str]:
             ReadStatus.BEFORE_START: frame >= FIRST_FRAME,
             ReadStatus.NOT_YET: delivery is not None and delivery.time_ns < reread.time_ns,
             ReadStatus.EXPIRED: true_frame >= get_frame(reread.time_ns) - retention_frames,
-            ReadStatus.LOST: trace.restored_ns is None or reread.time_ns < trace.restored_ns,
+            ReadStatus.LOST: False,  # see check_lost_frames
             ReadStatus.UNKNOWN: reread.is_final,
         }
         if is_wrong[status]:
             yield f"wrong status in {reread}"
+
+
+def check_lost_frames(trace: Trace) -> Iterator[str]:
+    """A frame reads as lost only after a restore or with under two witnesses.
+
+    A delivered result does so only if all that remains of it is one disk's newest vote.
+    """
+    first_deliveries = index_first_deliveries(trace)
+    for reread in trace.rereads:
+        if reread.answer.status is not ReadStatus.LOST:
+            continue
+        frame, time_ns = reread.answer.first_frame, reread.time_ns
+        if not trace.is_restored(time_ns) and _count_restarted_nodes(trace, frame, time_ns) < 2:
+            yield f"two processes have witnessed the frame of {reread}"
+        elif (delivery := first_deliveries.get(frame)) and delivery.decision.author:
+            losses = [loss for loss in trace.data_losses if loss.time_ns <= time_ns]
+            nodes = list_intact_voters(trace, delivery, losses)
+            if len(nodes) > 1 or (nodes and _has_saved_decision(trace, losses, nodes[0], frame)):
+                yield f"the disks of nodes {nodes} prove the result of {reread}"
+
+
+def list_intact_voters(trace: Trace, delivery: Delivery, losses: list[DataLoss]) -> list[int]:
+    """Return the nodes that synced the outcome before delivery, and keep it through losses."""
+    return [
+        node
+        for node, sync_ns in trace.sync_times_ns[delivery.decision.outcome].items()
+        if sync_ns <= delivery.time_ns and _is_kept(losses, node, sync_ns)
+    ]
+
+
+def _count_restarted_nodes(trace: Trace, frame: int, time_ns: int) -> int:
+    """Return how many nodes are no witnesses of frame by time_ns."""
+    skews_ns = [item.amount for item in trace.schedule.faults if item.kind is FaultKind.SKEW_CLOCK]
+    oldest_ns = get_capture_ns(frame) - min(max([0, *skews_ns]), MAX_STEP_NS) - 2 * FRAME_PERIOD_NS
+    restarts = (item for item in trace.restarts if item.time_ns <= time_ns)
+    return len({item.node for item in restarts if item.is_final or item.time_ns >= oldest_ns})
+
+
+def _is_kept(losses: list[DataLoss], node: int, write_ns: int) -> bool:
+    return not any(
+        item.node == node and item.kept_ns <= write_ns <= item.time_ns for item in losses
+    )
+
+
+def _has_saved_decision(trace: Trace, losses: list[DataLoss], node: int, frame: int) -> bool:
+    """Return whether one process of node has delivered frame, and synced a later vote since."""
+    deliveries = [item for item in trace.deliveries if item.node == node]
+    return any(
+        _is_kept(losses, node, sync_ns)
+        for first in deliveries
+        if first.decision.frame == frame
+        for later in deliveries
+        if later.incarnation == first.incarnation
+        and get_capture_ns(later.decision.frame) > first.time_ns
+        and later.decision.author == (node, first.incarnation)
+        and (sync_ns := trace.sync_times_ns[later.decision.outcome].get(node)) is not None
+        and sync_ns <= later.time_ns
+    )
 
 
 def check_convergence(trace: Trace) -> Iterator[str]:
@@ -128,9 +220,11 @@ CHECKERS: Final[tuple[Callable[[Trace], Iterator[str]], ...]] = (
     check_agreement,
     check_validity,
     check_plans,
+    check_revisions,
     check_durability,
     check_stream_order,
     check_read_statuses,
+    check_lost_frames,
     check_convergence,
     check_deadlines,
 )

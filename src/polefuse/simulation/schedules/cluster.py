@@ -22,7 +22,14 @@ from polefuse.simulation.schedules.schedule import (
     Schedule,
     draw_duration_ns,
 )
-from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME, Trace, get_frame
+from polefuse.simulation.schedules.trace import (
+    FIRST_FRAME,
+    OUTAGE_OUTCOME,
+    DataLoss,
+    Restart,
+    Trace,
+    get_frame,
+)
 from polefuse.storage.limits import MAX_READ_ENTRIES
 from polefuse.storage.values import Configuration
 
@@ -44,7 +51,8 @@ class Cluster:
         self._founder_sets = [set(INITIAL_MEMBERS)]
         self._targets = dict.fromkeys(INITIAL_MEMBERS, self._site)  # of the nodes that should run
         self._installed_sites = dict(self._targets)
-        self._snapshots: dict[Fault, DiskSnapshot] = {}
+        self._snapshots: dict[Fault, tuple[int, DiskSnapshot]] = {}  # with the time of each
+        self._started_nodes: set[int] = set()
         self._lost_disk_node: int | None = None
         self._destroyed_nodes: tuple[int, ...] = ()
         for node in INITIAL_MEMBERS:
@@ -135,6 +143,9 @@ class Cluster:
         )
         if node in self._targets and node not in self.processes and not is_down:
             self._log_event(f"node {node} starts")
+            if node in self._started_nodes:
+                self.environment.trace.restarts.append(Restart(self.environment.now_ns, node))
+            self._started_nodes.add(node)
             self.processes[node] = NodeProcess(
                 self.environment, node, self.disks[node], self._targets[node], self._send_message
             )
@@ -148,7 +159,7 @@ class Cluster:
             process.kill_process()
 
     def _take_snapshot(self, fault: Fault) -> None:
-        self._snapshots[fault] = self.disks[fault.node].take_snapshot()
+        self._snapshots[fault] = self.environment.now_ns, self.disks[fault.node].take_snapshot()
 
     def _start_fault(self, fault: Fault) -> None:
         self._log_event(f"start {fault}")
@@ -159,6 +170,9 @@ class Cluster:
             self._destroyed_nodes += (fault.node,)
             self._lost_disk_node = fault.node
             self._stop_node(fault.node)
+            trace, now_ns = self.environment.trace, self.environment.now_ns
+            trace.restarts.append(Restart(now_ns, fault.node, is_final=True))
+            trace.data_losses.append(DataLoss(now_ns, fault.node))
             self._poll_replacement(self._site.members, 0)
 
     def _may_destroy_node(self) -> bool:
@@ -182,6 +196,9 @@ class Cluster:
             return
         self._log_event(f"the disk of node {fault.node} becomes {fault.disk.value}")
         self._lost_disk_node = fault.node
+        kept_ns, snapshot = self._snapshots.get(fault, (0, {}))
+        loss = DataLoss(self.environment.now_ns, fault.node, kept_ns)
+        self.environment.trace.data_losses.append(loss)
         if fault.disk is DiskState.CORRUPT:
             # Corruption may stay undetected, so this disk counts as lost until the end.
             for _ in range(rng.randint(1, 5)):
@@ -189,7 +206,7 @@ class Cluster:
         else:
             # Only the fence protects against a rollback that leaves no trace.
             roll_back = disk.roll_back_machine if fault.at_ns % 2 else disk.restore_snapshot
-            roll_back(self._snapshots.get(fault, {}))
+            roll_back(snapshot)
             self._roll_back_site(fault.node)
             self._poll_recovery(fault.node, None, 0)
 
@@ -275,6 +292,7 @@ class Cluster:
             del self._targets[node]
             self._stop_node(node)
             self.disks[node].restore_snapshot({})
+            self.environment.trace.data_losses.append(DataLoss(self.environment.now_ns, node))
         else:
             self.environment.call_at(self._get_poll_ns(), self._poll_retirement, node, site)
 

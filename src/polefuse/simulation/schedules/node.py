@@ -1,6 +1,5 @@
 """One run of a simulated node: the production Replica and Storage under a minimal application."""
 
-import itertools
 from collections.abc import Callable
 from random import Random
 from typing import Any, Final
@@ -40,7 +39,7 @@ SendFunction = Callable[[int, int, bytes], None]
 class NodeProcess:
     """Proposes "<result N>" as the owner, and "<blank N>" at a takeover or without poles.
 
-    Its plan is the revision whose budget it would have used.
+    Its plan lists, for each planned frame, the revision whose budget it would have used.
     """
 
     def __init__(
@@ -189,29 +188,22 @@ class NodeProcess:
 
     def _record_decision(self, decision: Decision) -> None:
         environment, rng = self._environment, self._environment.rng
-        # get_epoch would repeat the proposer's claim, which the checkers must judge.
-        revision = self.replica.get_decided_revision(decision.frame)
-        delivery = Delivery(environment.now_ns, *self.replica.identity, decision, revision)
+        used_epoch = self.replica.get_epoch(decision.frame)
+        assert used_epoch is not None
+        revisions = (
+            used_epoch.configuration.revision,
+            self.replica.get_decided_revision(decision.frame),
+        )
+        delivery = Delivery(environment.now_ns, *self.replica.identity, decision, *revisions)
         environment.trace.deliveries.append(delivery)
         frame = decision.frame + PLAN_LEAD_FRAMES
         if (epoch := self.replica.get_epoch(frame)) and decision.next_owner is not None:
             members = epoch.configuration.members
             self.replica.expect_close(frame, self._draw_close_offset_ns(frame), members)
-        if decision.author is not None:
-            self._report_ungranted_ranges(decision.frame)
         if rng.random() < _REREAD_PROBABILITY:
             oldest_age = min(environment.trace.schedule.retention_frames, _MAX_REREAD_AGE_FRAMES)
             age = rng.choice((oldest_age, int(_MAX_REREAD_AGE_FRAMES ** rng.random())))
             self.read_frames(decision.frame - age + rng.randint(-3, 3), rng.choice((1, 5)))
-
-    def _report_ungranted_ranges(self, served_frame: int) -> None:
-        """Act as poles that remember every interruption of their grants."""
-        trace = self._environment.trace
-        trace.served_frames.add_range(served_frame, served_frame + 1)
-        for (_, stop), (start, _) in itertools.pairwise(trace.served_frames.list_ranges()):
-            self.replica.add_ungranted_range(
-                stop - 1 + PLAN_HORIZON_FRAMES, start + PLAN_HORIZON_FRAMES
-            )
 
     def _draw_close_offset_ns(self, frame: int) -> int:
         """Return the same offset on every node, as if the plan of frame held it."""
@@ -235,6 +227,7 @@ class NodeProcess:
         outcome = b"<%b %d>" % (label, len(proposed_frames))
         proposed_frames[outcome] = request.frame
         next_owner = self.replica.choose_next_owner(now, request.frame, is_starved)
-        epoch = self.replica.get_epoch(request.frame + PLAN_HORIZON_FRAMES)
-        plan = b"%d" % epoch.configuration.revision if epoch else b""
+        offsets = range(PLAN_LEAD_FRAMES, PLAN_HORIZON_FRAMES + 1)
+        revisions = [self.replica.get_decided_revision(request.frame + item) for item in offsets]
+        plan = b" ".join(b"%d" % revision for revision in revisions)
         self.replica.propose_outcome(now, request.frame, outcome, plan, next_owner)

@@ -6,8 +6,8 @@ from typing import Final, NamedTuple
 
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.replication.interface import Decision, ReadAnswer, ReplicaStatus
+from polefuse.replication.limits import NEVER_NS
 from polefuse.simulation.schedules.schedule import Schedule
-from polefuse.storage.frame_set import FrameSet
 
 # Simulated time 0 is the capture time of this frame, at which the site begins.
 FIRST_FRAME: Final = 18_000_000_000
@@ -25,13 +25,14 @@ def get_frame(time_ns: int) -> int:
 
 
 class Delivery(NamedTuple):
-    """A decision in the live stream of node, and the revision that node applied to its frame."""
+    """A decision in the live stream of node, with the revisions that node knows for its frame."""
 
     time_ns: int
     node: int
     incarnation: int
     decision: Decision
-    revision: int
+    revision: int  # whose settings its value uses
+    decided_revision: int  # of the decided epoch, even if the value's quorum lacked that
 
 
 class Reread(NamedTuple):
@@ -43,6 +44,23 @@ class Reread(NamedTuple):
     is_final: bool
 
 
+class Restart(NamedTuple):
+    """A start of node other than its first. With is_final, its destruction."""
+
+    time_ns: int
+    node: int
+    is_final: bool = False
+
+
+class DataLoss(NamedTuple):
+    """At time_ns, node loses what it has written since kept_ns."""
+
+    time_ns: int
+    node: int
+    kept_ns: int = 0
+    return_ns: int = NEVER_NS  # when the original disk is mounted again
+
+
 @dataclass
 class Trace:
     """sync_times_ns[outcome][node] is when node first synced a file that contained outcome."""
@@ -50,9 +68,14 @@ class Trace:
     schedule: Schedule
     deliveries: list[Delivery] = field(default_factory=list)
     rereads: list[Reread] = field(default_factory=list)
-    served_frames: FrameSet = field(default_factory=FrameSet)  # delivered, and no outage
+    restarts: list[Restart] = field(default_factory=list)
+    data_losses: list[DataLoss] = field(default_factory=list)
     proposed_frames: dict[bytes, int] = field(default_factory=dict)  # by outcome
     sync_times_ns: dict[bytes, dict[int, int]] = field(default_factory=lambda: defaultdict(dict))
     final_statuses: dict[int, ReplicaStatus] = field(default_factory=dict)
     converged_ns: int | None = None
     restored_ns: int | None = None  # when an administrator first accepted the loss of frames
+
+    def is_restored(self, time_ns: int) -> bool:
+        """Return whether an administrator has accepted the loss of frames by time_ns."""
+        return self.restored_ns is not None and time_ns >= self.restored_ns

@@ -1,0 +1,243 @@
+/*
+ * One frame, while any number of machines restart with their disks, or return to snapshots that
+ * nothing reveals. A process is a witness until its first restart.
+ *
+ * A round with ballot b has the proposer b % 3 and, if it is free to choose, the value b + 1.
+ * Ballot 0 is the owner's. All messages stay deliverable. ROLLBACKS bounds the returns to snapshots.
+ */
+#include "common.pml"
+
+#define NONE 0
+#define LOST 15
+#define ALL_NODES 7
+
+mtype = { /* safeguards */
+    two_witnesses, witnessed_ballots, promise_of_this_process, proposer_accepts_first,
+    proven_values, fence_covers_start
+};
+mtype = { /* goals */ lost_after_rollback, value_of_one_disk };
+
+/* Ballots are stored plus 1. ballots is a bit set: AcceptRecord.witnessed_ballots. */
+typedef Disk { byte promised; byte accepted; byte value; byte ballots; bool is_proven };
+
+typedef Round {
+    byte value;                 /* NONE during phase 1 */
+    byte promised_nodes;
+    byte current_nodes;         /* those of promised_nodes that have not restarted since */
+    byte witness_nodes;
+    byte voted_nodes;
+    byte unfenced_nodes;
+    bool is_witnessed;          /* Accept.is_witnessed */
+    bool has_ended;             /* Phase 1 has ended, or its proposer has restarted. */
+    Disk promises[3]
+};
+
+Disk disks[3], snapshots[3];
+Round rounds[BALLOTS];
+byte restarted_nodes, snapshot_nodes, rollback_count;
+byte result;                    /* the value other than LOST that is decided or proven */
+bool is_decided, is_lost;
+
+#define disk disks[node]
+#define round rounds[ballot]
+#define PROPOSER (ballot % 3)
+#define IS_WITNESS(node) !(restarted_nodes & BIT(node))
+#define IS_QUORUM(nodes, unfenced) (nodes == ALL_NODES || HAS_TWO_NODES(unfenced))
+#define IS_UNFENCED(node) (IS_WITNESS(node) || !HAS(fence_covers_start))
+
+inline copy_disk(to, from) {
+    to.promised = from.promised;
+    to.accepted = from.accepted;
+    to.value = from.value;
+    to.ballots = from.ballots;
+    to.is_proven = from.is_proven
+}
+
+inline clear_disk(to) {
+    to.promised = 0; to.accepted = 0; to.value = 0; to.ballots = 0; to.is_proven = false
+}
+
+/* State that can have no further effect is reset. */
+inline finish_step() {
+    for (b : 0 .. BALLOTS - 1) {
+        if
+        :: rounds[b].value != NONE || rounds[b].has_ended ->
+            rounds[b].has_ended = true;
+            rounds[b].promised_nodes = 0;
+            rounds[b].witness_nodes = 0;
+            for (n : A .. C) { clear_disk(rounds[b].promises[n]) }
+        :: else
+        fi;
+        if
+        :: rounds[b].has_ended && rounds[b].value == NONE ->
+            rounds[b].current_nodes = 0; rounds[b].unfenced_nodes = 0
+        :: else
+        fi;
+        if
+        :: rounds[b].value != NONE && IS_QUORUM(rounds[b].voted_nodes, rounds[b].unfenced_nodes) ->
+            rounds[b].voted_nodes = ALL_NODES; rounds[b].unfenced_nodes = 0
+        :: else
+        fi;
+        rounds[b].current_nodes = rounds[b].current_nodes & restarted_nodes
+    }
+}
+
+inline serve_value(served) {
+    if
+    :: served != LOST -> CHECK(one_result, result == NONE || result == served); result = served
+    :: else
+    fi
+}
+
+inline restart_process() {
+    restarted_nodes = restarted_nodes | BIT(node);
+    for (b : 0 .. BALLOTS - 1) {
+        rounds[b].current_nodes = rounds[b].current_nodes & ~BIT(node);
+        rounds[b].has_ended = (rounds[b].has_ended
+            || (b % 3 == node && (b == 0 || rounds[b].promised_nodes)))
+    }
+}
+
+/* Acceptor.receive_accept */
+#define MAY_ACCEPT (disk.promised <= ballot + 1 && (IS_WITNESS(node) \
+    || (round.current_nodes & BIT(node)) || !HAS(promise_of_this_process)))
+
+inline accept_value() {
+    if
+    :: disk.value != round.value -> disk.ballots = 0; disk.is_proven = false
+    :: else
+    fi;
+    disk.promised = ballot + 1;
+    disk.accepted = ballot + 1;
+    disk.value = round.value;
+    disk.ballots = disk.ballots | (BIT(ballot) * (IS_WITNESS(node) || !HAS(witnessed_ballots)));
+    disk.is_proven = (disk.is_proven || (node != PROPOSER && round.is_witnessed
+        && (IS_WITNESS(node) || !HAS(witnessed_ballots))));
+    if
+    :: disk.is_proven -> serve_value(disk.value) /* Acceptor.list_recoverable_spans */
+    :: else
+    fi;
+    round.voted_nodes = round.voted_nodes | BIT(node);
+    round.unfenced_nodes = round.unfenced_nodes | (BIT(node) * IS_UNFENCED(node));
+    if
+    :: IS_QUORUM(round.voted_nodes, round.unfenced_nodes) ->
+        printf("ballot %d decides the value %d\n", ballot, round.value);
+        serve_value(round.value);
+        is_decided = is_decided || round.value != LOST;
+        is_lost = is_lost || round.value == LOST;
+        CHECK(saved_result, rollback_count || !(is_decided && is_lost))
+    :: else
+    fi
+}
+
+/* value_selection.select_values. f becomes the highest value, and g the highest other than LOST. */
+inline select_value() {
+    for (n : A .. C) {
+        if
+        :: round.promises[n].accepted > bound -> bound = round.promises[n].accepted;
+            f = round.promises[n].value
+        :: else
+        fi;
+        if
+        :: round.promises[n].accepted > weight && round.promises[n].value != LOST ->
+            weight = round.promises[n].accepted; g = round.promises[n].value
+        :: else
+        fi
+    };
+    for (n : A .. C) {
+        if
+        :: g != NONE && round.promises[n].value == g ->
+            answer = answer || round.promises[n].is_proven || (count & round.promises[n].ballots);
+            count = count | round.promises[n].ballots
+        :: else
+        fi
+    };
+    if
+    :: answer && HAS(proven_values) -> round.value = g;
+        REACH(value_of_one_disk, rollback_count == 2 && restarted_nodes == ALL_NODES && is_decided)
+    :: else ->
+        if
+        :: ballot && !HAS_TWO_NODES(round.witness_nodes) && HAS(two_witnesses) -> round.value = LOST
+        :: else -> round.value = (f -> f : ballot + 1)
+        fi
+    fi;
+    printf("ballot %d proposes the value %d\n", ballot, round.value);
+    REACH(lost_after_rollback, round.value == LOST && is_decided);
+    round.unfenced_nodes = 0
+}
+
+#define MAY_PROPOSE (node == PROPOSER && !round.has_ended \
+    && (ballot == 0 || IS_QUORUM(round.promised_nodes, round.unfenced_nodes)))
+
+proctype voter(byte node, ballot) {
+    do
+    :: STEP(
+        /* Acceptor.receive_prepare. A promise after phase 1 only refuses lower ballots. */
+        ballot && disk.promised <= ballot + 1 ->
+        printf("%c promises ballot %d\n", NAME(node), ballot);
+        disk.promised = ballot + 1;
+        if
+        :: !round.has_ended && !(round.promised_nodes & BIT(node)) ->
+            copy_disk(round.promises[node], disk);
+            round.promised_nodes = round.promised_nodes | BIT(node);
+            round.current_nodes = round.current_nodes | BIT(node);
+            round.witness_nodes = round.witness_nodes | (BIT(node) * IS_WITNESS(node));
+            round.unfenced_nodes = round.unfenced_nodes | (BIT(node) * IS_UNFENCED(node))
+        :: else
+        fi
+    )
+    :: STEP(
+        /* Proposer._start_round */
+        MAY_PROPOSE -> select_value();
+        round.is_witnessed = (MAY_ACCEPT && IS_WITNESS(node)) || !HAS(proposer_accepts_first);
+        if
+        :: MAY_ACCEPT -> accept_value()
+        :: else
+        fi
+    )
+    :: STEP(
+        MAY_PROPOSE && MAY_RESTART; select_value();
+        printf("%c loses power before its own vote is durable\n", NAME(node));
+        round.is_witnessed = MAY_ACCEPT && IS_WITNESS(node);
+        restart_process()
+    )
+    :: STEP(
+        round.value != NONE && MAY_ACCEPT ->
+        printf("%c accepts ballot %d\n", NAME(node), ballot);
+        accept_value()
+    )
+    od
+}
+
+proctype machine(byte node) {
+    do
+    :: STEP(MAY_RESTART; printf("%c restarts\n", NAME(node)); restart_process())
+    :: STEP(
+        rollback_count < ROLLBACKS && !(snapshot_nodes & BIT(node))
+        && rollback_count + (snapshot_nodes & 1) + (snapshot_nodes >> 1 & 1)
+            + (snapshot_nodes >> 2) < ROLLBACKS ->
+        printf("%c takes a snapshot\n", NAME(node));
+        snapshot_nodes = snapshot_nodes | BIT(node);
+        copy_disk(snapshots[node], disk)
+    )
+    :: STEP(
+        snapshot_nodes & BIT(node) ->
+        printf("%c returns to its snapshot\n", NAME(node));
+        rollback_count++;
+        snapshot_nodes = snapshot_nodes & ~BIT(node);
+        copy_disk(disk, snapshots[node]);
+        clear_disk(snapshots[node]);
+        restart_process()
+    )
+    od
+}
+
+init {
+    byte node, ballot;
+    atomic {
+        for (node : A .. C) {
+            run machine(node);
+            for (ballot : 0 .. BALLOTS - 1) { run voter(node, ballot) }
+        }
+    }
+}
