@@ -19,9 +19,9 @@ sides report one car up to 5 m apart. Half-detected buses and a camera whose del
   its own small kernels, which compile in seconds.
 
 On 12 scenes with two to four poles, occlusion, clutter and 0.1 to 0.7 m of noise, whose cameras report the near edge, the stage
-took missed road users from 4.0 to 1.2 per 100, false ones from 11.5 to 7.1, and false alarms from 29 to 17. It warned of 7 of 9
-collisions, against 8. It chose the near edge in all 12. That was before the last three changes below. On 96 scenes whose
-cameras report the centre, or up to 60% of the way to the surface, it never left the centre, and the error of those without a
+took missed road users from 5.1 to 2.3 per 100, false ones from 9.3 to 5.6, and false alarms from 26 to 17. It chose the near
+edge in all 12, and all 12 collisions were warned of either way. Those seeds were not used for tuning. An earlier version, on 96 scenes whose
+cameras report the centre, or up to 60% of the way to the surface, never left the centre, and the error of those without a
 pole fault went from 7.69 to 7.61 per 100. The real junction's data could not be used, so its figure was not measured again.
 
 ## Wrong guesses

@@ -7,12 +7,11 @@ import numpy as np
 import pytest
 
 from polefuse.constants import BUS, CAR, CYCLIST
-from polefuse.fusion.sizes import CLASS_SIZES_M
 from polefuse.fusion.vehicle_boxes.reference_points import CENTRE, NEAR_CORNER, NEAR_EDGE
 from tests.support.fusion.ambiguous_detections import create_path
-from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.detection_site import Case
 from tests.support.fusion.detection_sweep import DisagreeingSite, check_site, measure_bus_size
-from tests.support.fusion.near_sides import find_near_side
+from tests.support.fusion.near_sides import DisplacedSite, create_near_side_site
 from tests.support.fusion.signal_traffic import RoadUser
 
 CASE = Case(duration_s=8, pole_count=1)
@@ -21,25 +20,6 @@ LIMITS = {"missed": 0.02, "false": 0.02, "misplaced": 0.02}
 
 def create_user(class_index, speed_m_s=8):
     return RoadUser(class_index, 1, 0, create_path(-4 * speed_m_s - 2j, speed_m_s))
-
-
-class DisplacedSite(DetectionSite):
-    """find_point(pole, pole_m, user, time_s) is where a pole reports a road user, or None."""
-
-    def __init__(self, case, find_point, users=None):
-        self._find_point = find_point
-        super().__init__(case, users and [users])
-
-    def _detect_users(self, sensor, name, users, time_s):
-        pole, points = self.sensors.index(sensor), []
-        for user in users:
-            if user.get_position(time_s) is not None:
-                point_m = self._find_point(pole, sensor.position_m, user, time_s)
-                points += [user._replace(first_step=0, positions_m=[point_m] * 2)] * bool(point_m)
-        return super()._detect_users(sensor, name, points, 0)
-
-    def get_evidence(self):
-        return self.get_fusion().box_corrector.evidence[0]
 
 
 @pytest.mark.parametrize(
@@ -97,11 +77,7 @@ def test_camera_whose_delay_varies_does_not_displace_a_car(late_pole):
     ("point", "pole_count"), [(NEAR_EDGE, 2), (NEAR_EDGE, 4), (NEAR_CORNER, 4)]
 )
 def test_cameras_that_report_the_near_side_duplicate_no_vehicle(point, pole_count):
-    def find_point(_, pole_m, user, time_s):
-        size_m = CLASS_SIZES_M[:, user.class_index]
-        return find_near_side(point, pole_m, user.get_position(time_s), user.direction, size_m)
-
-    site = DisplacedSite(Case(duration_s=20, pole_count=pole_count), find_point)
+    site = create_near_side_site(Case(duration_s=20, pole_count=pole_count), point)
     site.run_frames(80)  # the first cars come into view at 3 s
     check_site(site, limits=LIMITS)
     assert site.get_evidence()["reference_point"] == point
