@@ -17,6 +17,9 @@ compared with the shipped bundle, on time that the calibration was not fitted to
 These pool all three stretches of the recording. That rule rejected the last row, although a fit halves its errors on new
 traffic: two stretches play with a calibration from only 17 s. The held-out stretch (68.0, 11.6 against 87.2, 6.4) now counts for half.
 
+**Cost.** On the second half of PETS, with one radio seed, the errors in the objective took false objects from 22.7 to 14.4 per
+100, but AP at 0.5 m from 98.2 to 95.9, and the share inside the 95% ellipse from 98.6 to 92.6%.
+
 **Refusals.** Twelve synthetic recordings with near-edge or near-corner cameras were not refused, so the reported point alone is
 not the cause. A refusal appears if the held-out traffic uses another street than the fitted one: the calibration has absorbed
 one street's offset, and claims a small variance. That is a fault of the calibration, so a sensor whose raw detections lie on
