@@ -34,7 +34,7 @@ def check_presence(history: History) -> Iterator[Violation]:
 
 
 def is_usable_result(body: dict, needs_complete: bool) -> bool:
-    """An incomplete result cannot show that a detector's zone is empty."""
+    """Detector 1 never has traffic, so it is unobserved in every incomplete result."""
     return body["status"] == "result" and not (needs_complete and body["is_incomplete"])
 
 
@@ -84,11 +84,17 @@ def check_blindness(history: History) -> Iterator[Violation]:
                     yield Violation("ntcip heartbeat", detail)
 
 
+def list_selected_objects(body: dict) -> list[dict]:
+    """Return the objects that have MIN_SCORE, or may be a duplicate of one that has."""
+    ids = {item["id"] for item in body["objects"] if item["score"] >= MIN_SCORE}
+    return [item for item in body["objects"] if ids & {item["id"], item.get("duplicate_of")}]
+
+
 def list_allowed_calls(body: dict) -> set[bool]:
     """Return the states of detector 2 that body allows; both if a vehicle is near the zone."""
     allowed_calls = {False}
-    for item in body["objects"]:
-        if item["class"] != "pedestrian" and item["score"] >= MIN_SCORE:
+    for item in list_selected_objects(body):
+        if {item["class"], item.get("alternative_class", "pedestrian")} != {"pedestrian"}:
             distance_m = math.hypot(
                 max(ZONE_X_M[0] - item["x_m"], 0, item["x_m"] - ZONE_X_M[1]),
                 max(ZONE_Y_M[0] - item["y_m"], 0, item["y_m"] - ZONE_Y_M[1]),
@@ -147,8 +153,7 @@ def check_sensor_messages(history: History) -> Iterator[Violation]:
         for frame in range(min(frames, default=history.frames.stop), history.frames.stop):
             if (key := (intersection, frame)) not in history.first_receipt_ns:
                 continue
-            objects = history.parse_body(key)["objects"]
-            objects = [item for item in objects if item["score"] >= MIN_SCORE]
+            objects = list_selected_objects(history.parse_body(key))
             latency_ns = history.first_receipt_ns[key] - history.get_capture_ns(*key)
             if frame in messages_by_frame:
                 if not has_same_positions(messages_by_frame[frame], objects):

@@ -74,5 +74,5 @@ async def record_adapters(
                     async for message in broker.messages:
                         if message.topic.matches("+/+/sdsm"):
                             write_event("sdsm", intersection, msgspec.Raw(message.payload))
-                        else:
+                        elif message.topic.matches("+/+/status"):
                             write_event("mqtt", intersection, message.payload.decode())

@@ -210,11 +210,16 @@ def check_bodies(history: History) -> Iterator[Violation]:
             yield Violation("result identity", f"{detail}: body has {identity}")
         object_ids = {item["id"] for item in body["objects"]}
         members = {item[name] for item in body["hazards"] for name in ("a_id", "b_id")}
+        members |= {item["duplicate_of"] for item in body["objects"] if "duplicate_of" in item}
         if len(object_ids) < len(body["objects"]) or members - object_ids:
             yield Violation("result object IDs", detail)
         flags = [body.get("is_incomplete"), *(item.get("is_alarm") for item in body["hazards"])]
         if not all(isinstance(flag, bool) for flag in flags):
             yield Violation("result flags", f"{detail}: is_incomplete and is_alarm are {flags}")
+        if area := body.get("unobserved_area_m"):
+            has_area = any(area.values())
+            if has_area != body["is_incomplete"] or (body["impaired_poles"] and not has_area):
+                yield Violation("P7 unobserved area", detail)
         is_malformed = body["abstain_reason"] not in ABSTAIN_REASONS or body["objects"]
         if body["status"] == "abstain" and is_malformed:
             yield Violation("P7 malformed abstain", detail)

@@ -17,6 +17,10 @@ DIGEST = "1050"
 CAPTURE_NS = KEY[1] * FRAME_NS
 LATE_NS = CAPTURE_NS + 251 * MILLISECOND_NS
 CAR = {"id": 7, "class": "car", "score": 0.9, "x_m": 20, "y_m": 2, "length_m": 4, "width_m": 2}
+UNFLAGGED_SILENT_POLE = {
+    "impaired_poles": [{"pole": 1, "reason": "silent"}],
+    "unobserved_area_m": {"vehicles": [], "pedestrians": []},
+}
 
 
 def build_body(frame, /, **overrides):
@@ -235,6 +239,7 @@ PLANTED_FAULTS = [
     ("replay stalled", Recording.stall_replay),
     ("alarm ended early", Recording.end_alarm, 0.2),
     ("result flags", Recording.edit_body, {"is_incomplete": None}),
+    ("P7 unobserved area", Recording.edit_body, UNFLAGGED_SILENT_POLE),
     ("ntcip hides blindness", Recording.mark_frames_incomplete, 14),
     ("P7 malformed abstain", Recording.edit_body, {"status": "abstain", "objects": []}),
     ("result identity", Recording.edit_body, {"capture_time_ms": 1}),
