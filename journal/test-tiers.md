@@ -50,7 +50,7 @@ The first recording used wall time, and was discarded: on shared cores it measur
 that sleep. The record is wall time minus the thread's wait for a core, from `/proc/thread-self/schedstat`. A child process's waits are still included.
 
 From a fresh clone with empty caches, on two cores of a busy 32-core VM, `make test` took 11 min 32 s: 1:27 to install, 3:47 to
-compile, and 6:18 for 2,087 tests, beside which 15 cluster tests took 4:18.
+compile, and 6:18 for 2,087 tests, beside which 15 cluster tests took 4:18. A later commit took 12 min 59 s, with 5 minutes of compilation.
 
 ## CI
 

@@ -19,27 +19,27 @@ PEERS = "polefuse_replica_reachable_peers{sector='0'}"
 CLOCK = "polefuse_clock_offset_seconds{sector='0'}"
 VERSION = "polefuse_build_info{version='1'}"
 HEALTHY_NODE = {
-    "up{job='polefuse'}": "1x300",
-    "polefuse_node_ready{}": "1x300",
-    "polefuse_configuration_checksum{}": "7x300",
-    "polefuse_certificate_expiry_timestamp_seconds{}": "99999999x300",
-    "polefuse_disk_capacity_bytes{}": "100x300",
-    "polefuse_disk_free_bytes{}": "50x300",
-    "polefuse_disk_failing{sector='0'}": "0x300",
-    "polefuse_results_total{sector='0'}": "0+150x300",
-    "polefuse_abstains_total{sector='0'}": "0x300",
-    "polefuse_worker_cpu_seconds_total{worker='0'}": "0+3x300",
-    VERSION: "1x300",
-    READY: "1x300",
-    PEERS: "2x300",
-    CLOCK: "0x300",
-    FRAMES: "0+150x300",
-    TIMELY_FRAMES: "0+150x300",
+    "up{job='polefuse'}": "1x500",
+    "polefuse_node_ready{}": "1x500",
+    "polefuse_configuration_checksum{}": "7x500",
+    "polefuse_certificate_expiry_timestamp_seconds{}": "99999999x500",
+    "polefuse_disk_capacity_bytes{}": "100x500",
+    "polefuse_disk_free_bytes{}": "50x500",
+    "polefuse_disk_failing{sector='0'}": "0x500",
+    "polefuse_results_total{sector='0'}": "0+150x500",
+    "polefuse_abstains_total{sector='0'}": "0x500",
+    "polefuse_worker_cpu_seconds_total{worker='0'}": "0+3x500",
+    VERSION: "1x500",
+    READY: "1x500",
+    PEERS: "2x500",
+    CLOCK: "0x500",
+    FRAMES: "0+150x500",
+    TIMELY_FRAMES: "0+150x500",
 }
 # Four frames are late 150 s after the start, which is 30 s after the third node's fault.
-LATE = {TIMELY_FRAMES: "0+150x9 1496+150x290"}
+LATE = {TIMELY_FRAMES: "0+150x9 1496+150x490"}
 DEAD_NODE = {
-    "up{job='polefuse'}": "1x7 0x292",
+    "up{job='polefuse'}": "1x7 0x492",
     **dict.fromkeys(("polefuse_node_ready{}", READY, VERSION), "1x7 stale"),
     **dict.fromkeys((FRAMES, TIMELY_FRAMES), "0+150x7 stale"),
     "polefuse_results_total{sector='0'}": "0+150x7 stale",
@@ -52,35 +52,37 @@ DEAD_NODE = {
 def build_controller_series(groups, is_writing):
     labels = f"{{intersection='0',controller='c:161',groups='{groups}'}}"
     return {
-        f"polefuse_controller_writing{labels}": f"{int(is_writing)}x300",
-        f"polefuse_controller_fail_safe{labels}": "0x300",
+        f"polefuse_controller_writing{labels}": f"{int(is_writing)}x500",
+        f"polefuse_controller_fail_safe{labels}": "0x500",
     }
 
 
 # By alert: the minute at which it must fire, and the changed series of the first nodes.
 CONDITIONS = {
-    "NodeDown": (4, [{"polefuse_node_ready{}": "0x300"}]),
-    "SectorUnavailable": (4, [{READY: "0x300"}] * 2),
-    "DiskFailing": (4, [{"polefuse_disk_failing{sector='0'}": "1x300"}]),
-    "DiskFilling": (32, [{"polefuse_disk_free_bytes{}": "50-0.01x300"}]),
-    "ConfigurationDiffers": (4, [{"polefuse_configuration_checksum{}": "8x300"}]),
-    "CertificateExpiring": (61, [{"polefuse_certificate_expiry_timestamp_seconds{}": "9999x300"}]),
-    "VersionsDiffer": (61, [{VERSION: "_", "polefuse_build_info{version='2'}": "1x300"}]),
+    "NodeDown": (4, [{"polefuse_node_ready{}": "0x500"}]),
+    "SectorUnavailable": (4, [{READY: "0x500"}] * 2),
+    "DiskFailing": (4, [{"polefuse_disk_failing{sector='0'}": "1x500"}]),
+    "DiskFilling": (32, [{"polefuse_disk_free_bytes{}": "50-0.01x500"}]),
+    "ConfigurationDiffers": (4, [{"polefuse_configuration_checksum{}": "8x500"}]),
+    "CertificateExpiring": (61, [{"polefuse_certificate_expiry_timestamp_seconds{}": "9999x500"}]),
+    "VersionsDiffer": (61, [{VERSION: "_", "polefuse_build_info{version='2'}": "1x500"}]),
+    "BackupOld": (121, [{"polefuse_last_backup_timestamp_seconds{}": "-20000x500"}]),
+    "TokenExpiring": (4, [{"polefuse_token_expiry_timestamp_seconds{}": "9999x500"}]),
     "ResultsLate": (4, [LATE] * 3),
-    "Abstaining": (4, [{"polefuse_abstains_total{sector='0'}": "0+3x300"}] * 3),
-    "WorkerBusy": (16, [{"polefuse_worker_cpu_seconds_total{worker='0'}": "0+10x300"}]),
-    "UncertainFrames": (4, [{"polefuse_uncertain_frames{sector='0'}": "5x300"}]),
-    "ReplicationLag": (16, [{"polefuse_replication_lag_frames{sector='0'}": "500x300"}]),
-    "CorruptRecords": (4, [{"polefuse_corrupt_records_total{sector='0'}": "0x9 1x290"}]),
-    "ClockOffset": (6, [{CLOCK: "0.03x300"}] * 3),
-    "ClockSpread": (6, [{CLOCK: "0.015x300"}, {CLOCK: "-0.015x300"}]),
-    "FaultyPoles": (6, [{"polefuse_faulty_poles{sector='0',fault='blind'}": "1x300"}]),
+    "Abstaining": (4, [{"polefuse_abstains_total{sector='0'}": "0+3x500"}] * 3),
+    "WorkerBusy": (16, [{"polefuse_worker_cpu_seconds_total{worker='0'}": "0+10x500"}]),
+    "UncertainFrames": (4, [{"polefuse_uncertain_frames{sector='0'}": "5x500"}]),
+    "ReplicationLag": (16, [{"polefuse_replication_lag_frames{sector='0'}": "500x500"}]),
+    "CorruptRecords": (4, [{"polefuse_corrupt_records_total{sector='0'}": "0x9 1x490"}]),
+    "ClockOffset": (6, [{CLOCK: "0.03x500"}] * 3),
+    "ClockSpread": (6, [{CLOCK: "0.015x500"}, {CLOCK: "-0.015x500"}]),
+    "FaultyPoles": (6, [{"polefuse_faulty_poles{sector='0',fault='blind'}": "1x500"}]),
     "UnauthenticatedDatagrams": (
         11,
-        [{"polefuse_dropped_datagrams_total{sector='0',reason='unauthenticated'}": "0+3000x300"}],
+        [{"polefuse_dropped_datagrams_total{sector='0',reason='unauthenticated'}": "0+3000x500"}],
     ),
-    "AdapterDown": (4, [{"up{job='polefuse-ntcip'}": "0x300"}]),
-    "ZonesUnobserved": (4, [{"polefuse_controller_unobserved_zones{controller='c'}": "2x300"}]),
+    "AdapterDown": (4, [{"up{job='polefuse-ntcip'}": "0x500"}]),
+    "ZonesUnobserved": (4, [{"polefuse_controller_unobserved_zones{controller='c'}": "2x500"}]),
     "ControllerNotDriven": (
         4,
         [
@@ -129,15 +131,15 @@ def test_alert_fires_alone(tmp_path, name):
 @pytest.mark.parametrize("name", CONDITIONS)
 def test_alert_fires_while_a_node_is_down(tmp_path, name):
     minute, changes = CONDITIONS[name]
-    survivors = [item | {PEERS: "2x7 1x292"} for item in [*changes, {}][:2]]
+    survivors = [item | {PEERS: "2x7 1x492"} for item in [*changes, {}][:2]]
     assert_alerts(tmp_path, minute, [*survivors, DEAD_NODE], {name, "NodeDown"})
 
 
 @pytest.mark.parametrize(
     "third_node",
     [
-        dict.fromkeys((FRAMES, TIMELY_FRAMES), "0+150x9 50+150x290"),
-        dict.fromkeys((FRAMES, TIMELY_FRAMES), "0+150x7 1050x292") | {READY: "1x7 0x292"},
+        dict.fromkeys((FRAMES, TIMELY_FRAMES), "0+150x9 50+150x490"),
+        dict.fromkeys((FRAMES, TIMELY_FRAMES), "0+150x7 1050x492") | {READY: "1x7 0x492"},
     ],
     ids=["restarted", "cut off"],
 )
@@ -151,4 +153,4 @@ def test_frames_that_one_replica_published_on_time_are_not_late(tmp_path):
 
 
 def test_cut_link_between_running_nodes_fires(tmp_path):
-    assert_alerts(tmp_path, 4, [{PEERS: "1x300"}], {"LinkDown"})
+    assert_alerts(tmp_path, 4, [{PEERS: "1x500"}], {"LinkDown"})
