@@ -23,7 +23,7 @@ It depends on how alike the drivers are. In virtual time:
 the lanes, although only four or five tracks support it. Later traffic has up to 0.5 and 1.0 contradictions per match in the two views. The retest still does not withdraw
 the correction, because `_is_occluded` attributes up to 2 contradictions per match to occlusion.
 
-**Failed attempt.** `experiments/adjacent_queues.patch` changes pairs of poles whose matches have one direction, fit parallel lanes, and include a vehicle that starts from rest. Their support counts half, and occlusion
+**Failed attempt.** `experiments/adjacent_queues.patch`, deleted with [the old policy](bounded-calibration.md), changes pairs of poles whose matches have one direction, fit parallel lanes, and include a vehicle that starts from rest. Their support counts half, and occlusion
 does not excuse their contradictions in a retest. The two parts were not measured separately.
 
 With the patch, 0 of 12 sites of the test's kind were joined in 88 s. The test passes, as do 265 related tests of calibration, `ruff` and `mypy`.

@@ -6,7 +6,7 @@ In 5 of 6 scenes, the correct pole was moved by 4 m and reported as misaligned. 
 **Cause.** The sightings of two poles show only their relative error. If one pole is 4 m south of its survey, the tokens equal those of a world in which the other pole and all traffic are 4 m further north.
 No rule can attribute both cases correctly, so the choice is between a guess and no correction.
 
-**Failed attempt.** `experiments/surveyed_ambiguous_poses.patch` fuses with the surveyed poses while a correction is ambiguous, and still reports it. Each row has 8 sites of two poles, from 40 to 70 s.
+**Failed attempt.** `experiments/surveyed_ambiguous_poses.patch`, deleted with [the old policy](bounded-calibration.md), fuses with the surveyed poses while a correction is ambiguous, and still reports it. Each row has 8 sites of two poles, from 40 to 70 s.
 
 | Survey error | Missed per 100 road users: guess, no correction | False objects per 100 | Alarms in 2,400 results, all false |
 |---|---|---|---|

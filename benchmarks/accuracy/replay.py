@@ -282,6 +282,7 @@ class Replay:
         )
         batch = FrameBatch(frame, poles, indices, measurements, *summaries, is_complete, arrivals)
         fused = self.fuse_batch(plan, batch)
+        self.fusion.calibration.monitor.run_steps()
         self.planner.observe_frame(plan, batch, fused.token_slots)
         if len(late.pole_rows):
             late_ordinals: dict[int, set[int]] = {}

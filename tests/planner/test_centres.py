@@ -8,7 +8,12 @@ from polefuse.planner.hints import CENTRE_STEP_M, get_hint_headers
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.wire.crypto import LEGACY_BOOT_FLAG, tag_boot_id
 from polefuse.wire.grant import parse_grant
-from tests.support.fusion.calibration import fuse_batches, simulate_world, survey_wrongly
+from tests.support.fusion.calibration import (
+    fuse_batches,
+    replace_fields,
+    simulate_world,
+    survey_wrongly,
+)
 from tests.support.planner.centres import LEGACY_HEADER_BYTES
 from tests.support.planner.sectors import load_cached_bundle
 from tests.support.pole.detectors import Detector, DetectorCluster, build_cars
@@ -17,8 +22,15 @@ from tests.support.pole.detectors import Detector, DetectorCluster, build_cars
 @pytest.mark.parametrize("budget_bytes", [2_000, 200_000])
 def test_centre_follows_the_corrected_pose(budget_bytes):
     layout, batches, _ = simulate_world()
-    wrong_layout = survey_wrongly(layout, np.arange(layout.pole_count) == 0, 25, (3, 0))
-    fusion, bundle = fuse_batches(wrong_layout, batches)[0], load_cached_bundle("compact")
+    # The views of pole 0 fit this survey for the first 5 s, and then the true pose.
+    wrong_layout = survey_wrongly(layout, np.arange(layout.pole_count) == 0, 25)
+    rotations = np.exp(1j * (layout.pole_heading_rad - wrong_layout.pole_heading_rad))
+    earlier = []
+    for batch in batches[:50]:
+        positions_m = batch[3].position_xy_m @ [1, 1j] * rotations[batch[1]]
+        earlier.append(replace_fields(batch, position_xy_m=positions_m[:, None].view(float)))
+    fusion = fuse_batches(wrong_layout, earlier + batches[50:])[0]
+    bundle = load_cached_bundle("compact")
     policy = create_policy("marginal", wrong_layout, bundle, fusion.slot_count)
     plan = SectorPlanner(wrong_layout, bundle, policy, fusion).plan_frame(
         fusion.newest_frame + PLAN_LEAD_FRAMES, budget_bytes, np.ones(layout.pole_count, bool)

@@ -4,6 +4,9 @@ import msgspec
 import pytest
 
 from polefuse.config.pole_edits import correct_pose
+from tests.support.fusion.proposals import (
+    accept_proposals,
+)
 from tests.support.sector import calibration_handover
 from tests.support.sector.calibration_handover import TURNED_POLE, turn_surveyed_pole
 from tests.support.sector_cluster import RADIO_DELAY_NS, start_cluster
@@ -16,6 +19,17 @@ def test_status_gives_the_correction(cluster):
     assert correction.pole == TURNED_POLE
     assert correction.heading_deg == pytest.approx(-90, abs=1)
     assert (correction.east_m, correction.north_m) == pytest.approx((0, 0), abs=0.5)
+    description = cluster.get_status().list_pole_faults()["misaligned"][TURNED_POLE]
+    assert "agrees with 3 other pole(s)" in description and description.endswith("is excluded")
+    accept_proposals(cluster)
+
+
+def test_status_lists_the_poles_that_were_never_verified(cluster):
+    assert cluster.get_status().unverified_poles == ()
+    cluster.filter_uplink = lambda item: None if item.pole == 0 else RADIO_DELAY_NS
+    turn_surveyed_pole(cluster, 0, 0.1)
+    cluster.run_frames(120)
+    assert cluster.get_status().unverified_poles == (0,)
 
 
 def test_status_reports_every_pole_of_an_intersection_whose_position_is_ambiguous():
@@ -28,7 +42,7 @@ def test_status_reports_every_pole_of_an_intersection_whose_position_is_ambiguou
     cluster.change_sector(intersections=(msgspec.structs.replace(first, poles=poles), *others))
     cluster.run_frames(200)
     status = cluster.get_status()
-    assert status.misaligned_poles == (0, 1, 2, 3)
+    assert status.doubtful_poles == (0, 1, 2, 3) and len(status.pose_corrections) == 3
     assert all(correction.is_ambiguous for correction in status.pose_corrections)
 
 
@@ -64,8 +78,11 @@ def test_status_gives_the_unreported_latency():
     cluster.filter_view = delay_view
     cluster.run_frames(150)
     status = cluster.get_status()
-    assert (status.stale_poles, status.excluded_poles) == ((0,), ())
-    assert status.unreported_latencies_ms == pytest.approx((300,), abs=60)
+    assert status.stale_poles == status.excluded_poles == (0,)
+    assert status.latency_corrections[0].latency_ms == pytest.approx(300, abs=60)
+    accept_proposals(cluster)
+    cluster.run_frames(100)
+    assert not any(cluster.get_status().list_pole_faults().values())
 
 
 def test_standby_takes_over_with_the_correction(cluster):
@@ -101,3 +118,18 @@ def test_correction_names_its_pose_while_a_node_is_down(cluster):
     [correction] = status.pose_corrections
     assert correction.surveyed_pose == (pole.latitude, pole.longitude, pole.heading_deg)
     assert correction.heading_deg == pytest.approx(90, abs=1)
+
+
+def test_proposal_survives_a_restart_during_a_radio_outage(cluster):
+    primary = cluster.owner_node
+    cluster.filter_uplink = lambda transmission: None
+    cluster.run_frames(12)
+    del cluster.replicas[primary]
+    cluster.run_frames(3)
+    cluster.start_replica(primary, disk=cluster.disks[primary])
+    cluster.run_frames(4)
+    cluster.filter_uplink = lambda transmission: RADIO_DELAY_NS
+    for _ in range(20):
+        cluster.run_frames(1)
+        assert cluster.get_status().misaligned_poles == (TURNED_POLE,)
+        assert cluster.get_status().excluded_poles == (TURNED_POLE,)

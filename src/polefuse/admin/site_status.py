@@ -68,6 +68,8 @@ class SiteSummary(msgspec.Struct):
     # By pole ID, the measured values that miss the sensor requirements.
     weak_sensors: dict[int, str] = msgspec.field(default_factory=dict)
     notes: list[str] = msgspec.field(default_factory=list)  # maintenance in progress
+    # They have never agreed with another pole, so only their survey vouches for their objects.
+    unverified_poles: list[int] = msgspec.field(default_factory=list)
 
 
 def _add_node(
@@ -262,6 +264,7 @@ def _add_sector(
         summary.weak_sensors |= state.weak_sensors
         row.abstaining_count = sum(bool(item.abstain_reason) for item in state.intersections)
         summary.problems += _describe_sector_problems(sector, state)
+        summary.unverified_poles += state.unverified_poles
 
 
 def _build_node(node: NodeTopology) -> Node:

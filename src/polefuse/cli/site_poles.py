@@ -16,8 +16,9 @@ from polefuse.cli.admin_options import (
     report_progress,
 )
 from polefuse.config import pole_edits, site_edits
-from polefuse.config.site import Site
+from polefuse.config.site import MAX_POLE_LATENCY_MS, Pole, Site
 from polefuse.errors import InputError
+from polefuse.sector.status import LatencyCorrection, PoseCorrection
 
 command = typer.Typer()
 
@@ -59,16 +60,27 @@ def move_pole(
     heading: Annotated[
         float | None, typer.Option(help="Degrees clockwise from true north.")
     ] = None,
+    latency_ms: Annotated[
+        int | None,
+        typer.Option(
+            min=0, max=MAX_POLE_LATENCY_MS, help="How much older its views are than it reports."
+        ),
+    ] = None,
     intersection: Annotated[
         str | None, typer.Option(help="Name or ID of another intersection of its sector.")
     ] = None,
     site: SiteOption = Path(),
 ) -> None:
-    """Change a pole's position, heading or intersection. It keeps its ID and key."""
-    values = {"latitude": latitude, "longitude": longitude, "heading_deg": heading}
+    """Change a pole's position, heading, latency or intersection. It keeps its ID and key."""
+    values = {
+        "latitude": latitude,
+        "longitude": longitude,
+        "heading_deg": heading,
+        "latency_ms": latency_ms,
+    }
     changes = {key: value for key, value in values.items() if value is not None}
     if not (changes or intersection):
-        raise InputError("give --latitude, --longitude, --heading or --intersection")
+        raise InputError("give --latitude, --longitude, --heading, --latency-ms or --intersection")
 
     def edit_site(current: Site) -> Site:
         moved = replace(current.get_pole(pole), **changes)
@@ -81,6 +93,18 @@ def move_pole(
     apply_edit(site, edit_site)
 
 
+def _find_obstacle(item: PoseCorrection | LatencyCorrection, pole: Pole, is_named: bool) -> str:
+    """Return why item cannot be adopted for pole, or an empty string."""
+    if isinstance(item, LatencyCorrection):
+        if item.latency_ms > MAX_POLE_LATENCY_MS:
+            return (
+                f"A latency over {MAX_POLE_LATENCY_MS} ms cannot be compensated; repair the pole."
+            )
+    elif item.surveyed_pose != (pole.latitude, pole.longitude, pole.heading_deg):
+        return "It already has a newer pose than its correction."
+    return "Name it to adopt its correction." if item.is_ambiguous and not is_named else ""
+
+
 @command.command()
 def adopt_corrections(
     poles: Annotated[
@@ -88,7 +112,7 @@ def adopt_corrections(
     ] = None,
     site: SiteOption = Path(),
 ) -> None:
-    """Write the pose corrections that `polefuse status` shows into the site file.
+    """Write the poses and latencies that `polefuse status` proposes into the site file.
 
     An ambiguous correction is adopted only if its pole is named.
     """
@@ -105,29 +129,25 @@ def adopt_corrections(
                     f"the primary of sector {sector.name} did not answer, so its corrections are "
                     "unknown; nothing was changed. Repeat the command, or name other sectors' poles"
                 )
-        corrections = {
-            item.pole: item
-            for state in states.values()
-            for item in state.pose_corrections
-            # Nodes of 0.2.0 do not report the pose, which a pending change may have replaced.
-            if item.pole in by_id and (item.surveyed_pose or not state.replica.is_reconfiguring)
-        }
-        corrected = []
-        for pole_id in named_ids or corrections:
-            if (item := corrections.get(pole_id)) is None:
-                raise InputError(f"fusion has no correction for pole {pole_id}")
-            pose = by_id[pole_id].latitude, by_id[pole_id].longitude, by_id[pole_id].heading_deg
-            if item.surveyed_pose not in (pose, None):
-                report_progress(f"Pole {pole_id} already has a newer pose than its correction.")
-                continue
-            report_progress(f"Pole {pole_id}: {item.describe_offsets()}")
-            if item.is_ambiguous and not poles:
-                report_progress(f"Skipped pole {pole_id}. Name it to adopt its correction.")
-                continue
-            corrected.append(
-                pole_edits.correct_pose(by_id[pole_id], item.east_m, item.north_m, item.heading_deg)
-            )
-        change_site(connection, pole_edits.replace_poles(running, corrected))
+        corrections: list[PoseCorrection | LatencyCorrection] = []
+        for state in states.values():
+            corrections += state.pose_corrections
+            corrections += state.latency_corrections
+        corrections = [item for item in corrections if item.pole in (named_ids or by_id)]
+        if missing_ids := set(named_ids) - {item.pole for item in corrections}:
+            raise InputError(f"fusion has no correction for pole {min(missing_ids)}")
+        corrected: dict[int, Pole] = {}
+        for item in corrections:
+            report_progress(f"Pole {item.pole}: {item.describe_offsets()}")
+            pole = corrected.get(item.pole, by_id[item.pole])
+            if reason := _find_obstacle(item, pole, is_named=bool(poles)):
+                report_progress(f"Skipped pole {item.pole}. {reason}")
+            elif isinstance(item, LatencyCorrection):
+                corrected[pole.id] = replace(pole, latency_ms=item.latency_ms)
+            else:
+                offsets = item.east_m, item.north_m, item.heading_deg
+                corrected[pole.id] = pole_edits.correct_pose(pole, *offsets)
+        change_site(connection, pole_edits.replace_poles(running, corrected.values()))
         report_progress(f"Adopted {len(corrected)} correction(s).")
 
 

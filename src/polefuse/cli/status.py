@@ -57,6 +57,14 @@ def _format_table(headers: Sequence[str], rows: Sequence[msgspec.Struct]) -> lis
     return [*("  ".join(map(set_cell_size, row, widths)).rstrip() for row in cells), ""]
 
 
+def _describe_unverified_poles(poles: list[int]) -> list[str]:
+    if not poles:
+        return []
+    listed = ", ".join(map(str, sorted(poles)[:_MAX_PRINTED_PROBLEM_COUNT]))
+    suffix = " and more; --json lists all" * (len(poles) > _MAX_PRINTED_PROBLEM_COUNT)
+    return [f"{len(poles):,} pole(s) have never been verified against another: {listed}{suffix}"]
+
+
 def _print_summary(summary: SiteSummary) -> None:
     lines = summary.problems[:_MAX_PRINTED_PROBLEM_COUNT] or ["No problems."]
     if len(summary.problems) > len(lines):
@@ -67,6 +75,7 @@ def _print_summary(summary: SiteSummary) -> None:
         *_format_table(_LOSS_HEADERS, summary.losses),
         *_describe_weak_sensors(summary.weak_sensors),
         *summary.notes,
+        *_describe_unverified_poles(summary.unverified_poles),
         *lines,
     ):
         # Names come from the user's files, and must not control the terminal.

@@ -80,6 +80,7 @@ def build_layout(sector: Sector) -> SectorLayout:
         ),
         pole_xy_m=np.array([project(pole.latitude, pole.longitude) for pole in poles]),
         pole_heading_rad=np.radians([math.remainder(90 - pole.heading_deg, 360) for pole in poles]),
+        pole_latency_s=np.array([pole.latency_ms / 1000 for pole in poles]),
     )
 
 

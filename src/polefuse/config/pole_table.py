@@ -128,7 +128,8 @@ def apply_survey(sectors: Sequence[Sector], path: Path) -> tuple[Sector, ...]:
             if updated.id in surveyed_ids:
                 raise table.build_error(row, "name", f"appears twice in intersection {item.name!r}")
             surveyed_ids.add(updated.id)
-            merged[updated.id] = updated
+            latency_ms = merged.get(updated.id, updated).latency_ms
+            merged[updated.id] = replace(updated, latency_ms=latency_ms)
         by_id[item.id] = replace(item, poles=tuple(merged.values()))
     return tuple(
         replace(sector, intersections=tuple(by_id[item.id] for item in sector.intersections))

@@ -132,6 +132,10 @@ class Replica(Record, frozen=True, order=True):
     worker: Id
 
 
+# The largest latency that fusion compensates. After more, road users may have braked or turned.
+MAX_POLE_LATENCY_MS: Final = 500
+
+
 class Pole(Record, frozen=True, omit_defaults=True):
     """A sensor pole. heading_deg is the compass bearing of its x axis, clockwise from north."""
 
@@ -142,6 +146,8 @@ class Pole(Record, frozen=True, omit_defaults=True):
     heading_deg: Annotated[float, Meta(ge=0, le=360)]
     # An input of the key of a pole that was added to a running site; see assign_key_salts.
     key_salt: str = ""
+    # How much older its views are than it reports. `site adopt-corrections` sets it.
+    latency_ms: Annotated[int, Meta(ge=0, le=MAX_POLE_LATENCY_MS)] = 0
 
 
 class Intersection(Record, frozen=True):

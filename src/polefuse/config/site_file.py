@@ -55,7 +55,8 @@ _SECTORS_COMMENT = """
 #   replicas       node ID and worker of the three replicas, in priority order
 #   bundle_hashes  the model in use and those that poles may still use; see `site set-bundle`
 # Positions are WGS 84 degrees. heading_deg is the compass bearing of a pole's x axis, clockwise
-# from true north. Saved results refer to the IDs, so never reuse one.
+# from true north. latency_ms is how much older a pole's views are than it reports.
+# Saved results refer to the IDs, so never reuse one.
 """
 
 
@@ -143,9 +144,10 @@ def _format_sector(sector: Sector) -> Iterator[str]:
         )
         for pole in item.poles:
             salt = f", key_salt = {quote_toml_string(pole.key_salt)}" if pole.key_salt else ""
+            latency = f", latency_ms = {pole.latency_ms}" if pole.latency_ms else ""
             yield (
                 f"  {{ id = {pole.id}, name = {quote_toml_string(pole.name)}, "
                 f"latitude = {pole.latitude}, longitude = {pole.longitude}, "
-                f"heading_deg = {pole.heading_deg}{salt} }},\n"
+                f"heading_deg = {pole.heading_deg}{latency}{salt} }},\n"
             )
         yield "]\n"

@@ -55,7 +55,13 @@ class PoleHealth(NamedTuple):
     is_inconsistent: NDArray[np.bool_]  # [pole], no correction makes it agree with the others
     is_misaligned: NDArray[np.bool_]  # [pole]
     is_stale: NDArray[np.bool_]  # [pole]
-    # Estimated minus configured values, which include the priors of the bundle.
+    is_knocked: NDArray[np.bool_]  # [pole], its own view showed a motion, which fusion applies
+    has_proposal: NDArray[np.bool_]  # [pole], its estimate is too large for fusion to apply
+    is_ambiguous: NDArray[np.bool_]  # [pole], other poles may be the wrong ones instead
+    is_doubtful: NDArray[np.bool_]  # [pole], it is fused, but its objects may be misplaced
+    witness_counts: NDArray[np.int64]  # [pole], the poles against which it has been verified
+    road_user_counts: NDArray[np.int64]  # [pole], that supported its proposal when it was found
+    # Estimated minus accepted values, which include the priors of the bundle.
     offset_xy_m: NDArray[np.float64]  # [pole, 2]
     heading_error_rad: NDArray[np.float64]  # [pole]
     latency_s: NDArray[np.float64]  # [pole]

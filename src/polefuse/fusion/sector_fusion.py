@@ -72,7 +72,9 @@ class SectorFusion:
         self.object_ids = ObjectIds(self.table, layout.intersection_count)
         self._is_view_current = True
         priors = sections.get("calibration", {})
-        self.calibration = SectorCalibration(layout, priors, workspace.poles, self.origin_xy_m)
+        self.calibration = SectorCalibration(
+            layout, priors, workspace.poles, self._reference, self.origin_xy_m
+        )
         self.pairs: RecordArray = np.zeros(0, PAIR_DTYPE)
         self.pair_features: RecordArray = np.zeros(0, PAIR_FEATURE_DTYPE)
         self._pair_frame = -1
@@ -183,7 +185,7 @@ class SectorFusion:
         )
         mark_unsent_objects(reference, fused.is_incomplete)
         self._pair_frame = frame
-        self.calibration.observe_frame(frame, reference, coverage)
+        self.calibration.observe_frame(frame, coverage)
         return fused
 
     def seed_slots(

@@ -7,7 +7,7 @@ import msgspec
 
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 
-FORMAT_VERSION: Final = 3
+FORMAT_VERSION: Final = 4
 _CACHED_BOOT_TABLE_COUNT: Final = 256
 
 
@@ -51,6 +51,7 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
     excluded_nodes: tuple[int, ...] = ()  # from receivers, because uploads through them were lost
     last_batch_offset_ns: int = 0  # from capture; the frame closes after that batch at the latest
     served_count: int = SKIP_PERIOD_FRAMES  # that the window grants assume: see shedding.py
+    pole_faults: bytes = b""  # from SectorCalibration.pack_faults, for the next owner
 
 
 encode_frame_plan: Final = msgspec.msgpack.Encoder().encode

@@ -3,6 +3,8 @@
 from functools import partial
 from typing import Final
 
+from msgspec.structs import replace
+
 from polefuse.config.site import Sector
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
@@ -59,6 +61,7 @@ class FrameProposer:
         self.deadline_ns = NEVER_NS
         self.proposed_collection: FrameCollection | None = None
         self.calibration_snapshot = b""  # to be restored before the next frame is fused
+        self.pole_faults: bytes | None = None  # likewise, from another replica's decided plan
         self.outcomes = DecidedOutcomes(self.get_settings)
         self._replica, self._bundles, self._load = replica, bundles, load
         self._plans, self._ingest, self._counters = plans, ingest, counters
@@ -308,6 +311,8 @@ class FrameProposer:
             mode,
             partial(self._replica.compute_latest_close_offset_ns, next_owner.node),
         )
+        if pole_faults := pipeline.fusion.calibration.pack_faults():
+            plan = replace(plan, pole_faults=pole_faults)
         return outcome, encode_frame_plan(plan), next_owner
 
     def _find_later_restore(self) -> SectorSettings | None:
@@ -359,6 +364,9 @@ class FrameProposer:
         if self.calibration_snapshot:
             self.pipeline.fusion.calibration.restore_snapshot(self.calibration_snapshot)
             self.calibration_snapshot = b""
+        if self.pole_faults is not None:
+            self.pipeline.fusion.calibration.restore_faults(self.pole_faults)
+            self.pole_faults = None
         # The plan has other rows if it was applied before this replica learned the frame's epoch.
         collection = self._ingest.collections.get(frame)
         if collection and collection.pole_ids == settings.pole_ids:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import (
     FRAMES_PER_SECOND,
+    MILLISECOND_NS,
     PLAN_HORIZON_FRAMES,
     PLAN_LEAD_FRAMES,
 )
@@ -57,6 +58,9 @@ _RELAY_PREFIX: Final = b"\xc1"
 _RELAYED_FRAME_COUNT: Final = 2 * PLAN_LEAD_FRAMES
 # A pole is reported as silent after this time, or three hello periods if that is longer.
 _SILENCE_FRAMES: Final = 3 * FRAMES_PER_SECOND
+# Calibration searches in short steps, after a frame's outcome has been committed and delivered.
+_FIRST_MONITOR_STEP_NS: Final = 20 * MILLISECOND_NS
+_MONITOR_STEP_PERIOD_NS: Final = 3 * MILLISECOND_NS
 
 
 class SectorReplica:
@@ -108,6 +112,7 @@ class SectorReplica:
         self._foreign_frame = 0  # the newest decided one that another replica proposed
         self._batch_ns = 0  # the newest, on the group clock
         self._batch_deadline_ns = now.monotonic_ns
+        self._monitor_deadline_ns = NEVER_NS
         self.set_pole_keys(pole_keys)
 
     def receive_datagrams(self, datagrams: bytes) -> None:
@@ -159,10 +164,13 @@ class SectorReplica:
             self._collect_effects(now)
         elif time_ns >= self._proposer.deadline_ns:
             self._send_relays(self._proposer.handle_deadline(now, time_ns))
+            self._schedule_monitor_step(now.monotonic_ns + _FIRST_MONITOR_STEP_NS)
             self._schedule_batch(time_ns)
             self._collect_effects(now)
         elif time_ns >= self._early_abstains.deadline_ns:
             self._collect_effects(now)
+        elif now.monotonic_ns >= self._monitor_deadline_ns:
+            self._run_monitor_step(now)
 
     def read_outcomes(
         self, now: Instant, request_id: int, first_frame: int, frame_count: int = 1
@@ -210,6 +218,7 @@ class SectorReplica:
         return min(
             self._replica.get_deadline_ns(),
             self._batch_deadline_ns,
+            self._monitor_deadline_ns,
             min(self._proposer.deadline_ns, self._early_abstains.deadline_ns)
             - self.clock_offset_ns,
         )
@@ -401,6 +410,7 @@ class SectorReplica:
         revision = get_settings(decision.frame + PLAN_HORIZON_FRAMES).revision
         plan = decode_frame_plan(decision.plan, revision)
         if plan and decision.next_owner:
+            self._proposer.pole_faults = None if is_own else plan.pole_faults
             self._apply_plan(
                 time_ns, frame, plan, decision.next_owner, get_settings(frame).pole_ids
             )
@@ -429,6 +439,17 @@ class SectorReplica:
         if windows[-1].is_changed:
             self._sessions.merge_boots(collection.pole_ids, windows[-1].grants.boots)
         self._downlink.queue_grants(time_ns, collection, windows)
+
+    def _schedule_monitor_step(self, deadline_ns: int) -> None:
+        has_step = self._proposer.pipeline.fusion.calibration.monitor.has_step
+        self._monitor_deadline_ns = deadline_ns if has_step else NEVER_NS
+
+    def _run_monitor_step(self, now: Instant) -> None:
+        """Advance calibration's proposals. A worker that is short of time runs one step a frame."""
+        self._proposer.pipeline.fusion.calibration.monitor.run_step()
+        has_time = self._load.level is LoadLevel.NORMAL
+        next_ns = now.monotonic_ns + _MONITOR_STEP_PERIOD_NS
+        self._schedule_monitor_step(next_ns if has_time else NEVER_NS)
 
     def _schedule_batch(self, time_ns: int) -> None:
         """Lag is measured from the deadline, so it is never backdated, and stays once it is due."""

@@ -50,14 +50,36 @@ class PoseCorrection(msgspec.Struct, frozen=True):
     is_ambiguous: bool = False  # other poles of its intersection may be the displaced ones
     # The latitude, longitude and heading_deg to which the offsets refer.
     surveyed_pose: tuple[float, float, float] | None = None
+    is_provisional: bool = False  # its own view showed a knock, which fusion corrects
+    evidence: str = ""  # for operators
 
     def describe_offsets(self) -> str:
-        """Return the offsets as text for operators."""
-        suffix = " (ambiguous: any poles of its intersection may be the displaced ones)"
+        """Return the offsets and their evidence as text for operators."""
         return (
             f"{self.east_m:+.2f} m east, {self.north_m:+.2f} m north, "
-            f"{self.heading_deg:+.2f} degrees clockwise{suffix if self.is_ambiguous else ''}"
+            f"{self.heading_deg:+.2f} degrees clockwise{_describe_evidence(self)}"
         )
+
+
+class LatencyCorrection(msgspec.Struct, frozen=True):
+    """The latency that fusion has estimated for a pole."""
+
+    pole: int
+    latency_ms: int  # the value for the site file
+    change_ms: int  # from the one in use
+    is_ambiguous: bool = False  # a wrong pose explains the traffic as well
+    evidence: str = ""  # for operators
+
+    def describe_offsets(self) -> str:
+        """Return the change and its evidence as text for operators."""
+        order = "older" if self.change_ms > 0 else "newer"
+        return f"{abs(self.change_ms)} ms {order} than expected{_describe_evidence(self)}"
+
+
+def _describe_evidence(correction: PoseCorrection | LatencyCorrection) -> str:
+    doubt = "ambiguous: other poles of its intersection may be the wrong ones"
+    parts = [part for part in (correction.evidence, doubt * correction.is_ambiguous) if part]
+    return f" ({'; '.join(parts)})" if parts else ""
 
 
 class SectorStatus(msgspec.Struct, frozen=True):
@@ -81,9 +103,11 @@ class SectorStatus(msgspec.Struct, frozen=True):
     lagging_bundle_poles: tuple[int, ...] = ()  # they use the sector's previous bundle
     pose_corrections: tuple[PoseCorrection, ...] = ()  # of misaligned poles
     stale_poles: tuple[int, ...] = ()
-    unreported_latencies_ms: tuple[int, ...] = ()  # of each of stale_poles
+    latency_corrections: tuple[LatencyCorrection, ...] = ()  # of stale poles
     inconsistent_poles: tuple[int, ...] = ()  # no correction makes them agree with the others
     excluded_poles: tuple[int, ...] = ()  # their tokens are checked, but not fused
+    doubtful_poles: tuple[int, ...] = ()  # fused, although they disagree with another pole
+    unverified_poles: tuple[int, ...] = ()  # they have never agreed with another pole
     blind_poles: tuple[int, ...] = ()
     blindness_causes: tuple[str, ...] = ()  # of each of blind_poles
     unheard_poles: tuple[int, ...] = ()  # they have a key, even before their epoch, but no boot
@@ -97,7 +121,7 @@ class SectorStatus(msgspec.Struct, frozen=True):
     def list_pole_faults(self) -> dict[str, dict[int, str]]:
         """Return by the name of each fault, and then by pole ID, a description for operators."""
         blind = zip(self.blind_poles, self.blindness_causes, strict=True)
-        stale = zip(self.stale_poles, self.unreported_latencies_ms, strict=True)
+        suffixes = dict.fromkeys(self.excluded_poles, ", and is excluded")
         return {
             "silent": dict.fromkeys(self.silent_poles, "is silent")
             | dict.fromkeys(
@@ -114,13 +138,17 @@ class SectorStatus(msgspec.Struct, frozen=True):
             "misaligned": dict.fromkeys(self.misaligned_poles, "is misaligned")
             | {
                 item.pole: f"is misaligned by {item.describe_offsets()}"
+                + suffixes.get(item.pole, ", and is corrected provisionally" * item.is_provisional)
                 for item in self.pose_corrections
             },
             "stale": {
-                pole: f"sends views that are {latency_ms} ms older than it reports"
-                + ", and is excluded" * (pole in self.excluded_poles)
-                for pole, latency_ms in stale
+                item.pole: f"sends views that are {item.describe_offsets()}"
+                + suffixes.get(item.pole, "")
+                for item in self.latency_corrections
             },
+            "doubtful": dict.fromkeys(
+                self.doubtful_poles, "is doubtful: the poles of its intersection disagree"
+            ),
             "inconsistent": dict.fromkeys(
                 self.inconsistent_poles, "disagrees with the other poles, and is excluded"
             ),

@@ -23,6 +23,7 @@ def fuse_batches(layout, batches, bundle=BUNDLE):
     fusion, results, exclusions = SectorFusion(layout, bundle), [], []
     for batch in batches:
         results.append(fusion.fuse_frame(*batch))
+        fusion.calibration.monitor.run_steps()
         exclusions.append(fusion.pole_weights == 0)
     return fusion, results, np.array(exclusions)
 
@@ -43,7 +44,7 @@ def replace_fields(batch, **fields):
 def export_priors(fusion):
     """Return the estimates as the `calibration` section of a bundle's fusion parameters."""
     calibration = fusion.calibration
-    errors = calibration._state.groups["current"]["errors"][calibration._pole_index]
+    errors = calibration._state.groups["estimate"]["errors"][calibration._pole_index]
     rows = np.column_stack([errors, calibration._poles["variance_scale"]]).round(5).tolist()
     priors = (dict(zip(PolePrior.__struct_fields__, row, strict=True)) for row in rows)
     return {"poles": {str(pole_id): prior for pole_id, prior in enumerate(priors)}}
@@ -84,3 +85,13 @@ def estimate_visibilities():
     bearings = (np.arange(BEARING_BIN_COUNT) + 0.5) * 2 * np.pi / BEARING_BIN_COUNT
     angles_deg = np.degrees(np.arccos(np.cos(bearings - layout.pole_heading_rad[:, None])))
     return visibilities, angles_deg
+
+
+def accept_health(layout, health):
+    """Return layout with the reported poses and latencies, as `site adopt-corrections` would."""
+    return dataclasses.replace(
+        layout,
+        pole_xy_m=layout.pole_xy_m + health.offset_xy_m * health.is_misaligned[:, None],
+        pole_heading_rad=layout.pole_heading_rad + health.heading_error_rad * health.is_misaligned,
+        pole_latency_s=layout.pole_latency_s + health.latency_s * health.is_stale,
+    )

@@ -1,5 +1,6 @@
 """Shared helpers for the tests of parallel streets."""
 
+from tests.support.fusion.proposals import find_faulty_poles, watch_site
 from tests.support.fusion.shared_road_users import generate_street
 from tests.support.fusion.surveyed_street import LateSite
 
@@ -26,7 +27,5 @@ def create_parallel_site(seed, distance_m=22, **options):
 def check_wrong_survey_beside_a_parallel_street(seed):
     site = create_parallel_site(seed, starts_s=LATE_STARTS_S)
     site.move_pole(0, 4j, 0)
-    for time_s in range(1, 31):
-        site.run_until(site.convert_time(time_s))
-        health = site.get_fusion().pole_health
-        assert health.weights.all() and not health.is_misaligned[2:].any(), time_s
+    for health in watch_site(site, 30):
+        assert health.weights[1:].all() and not find_faulty_poles(health)[2:].any()

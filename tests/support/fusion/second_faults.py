@@ -17,14 +17,3 @@ class OccludedSite(StreetSite):
     def _detect_users(self, sensor, name, users, time_s):
         lag_s = self.lag_s * (sensor is self.sensors[1])
         return super()._detect_users(sensor, name, users, time_s - lag_s)
-
-
-def check_move_after_correction(seed, shift_m, turn_deg):
-    site = OccludedSite(seed, 2, 0.75)
-    site.move_pole(1, shift_m, turn_deg)
-    site.run_until(site.convert_time(20))
-    assert site.measure_disagreement(1) < 0.6
-    site.move_pole(1, 8j, 10)
-    for time_s in range(32, 50):
-        site.run_until(site.convert_time(time_s))
-        assert site.measure_disagreement(1) < 1, time_s

@@ -22,8 +22,6 @@ from polefuse.fusion.calibration.priors import (
     MAX_DEVIATIONS,
     USUAL_SIGMAS,
     evaluate_prior,
-    get_movement_log_odds,
-    lacks_common_turn,
     measure_deviation,
 )
 from polefuse.fusion.calibration.state import (
@@ -37,16 +35,18 @@ from polefuse.fusion.calibration.state import (
     X,
     Y,
 )
-from polefuse.fusion.geometry import clip_magnitude, invert_covariance, wrap_angle
+from polefuse.fusion.geometry import clip_magnitude, invert_covariance
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 
+_BIAS_PRIOR_COUNT: Final = 0.2  # the weight of zero in a mean over groups
 # The memory of the estimate, in independent pairs per pole. An empty road makes it forget nothing.
 _MEMORY_PAIR_COUNT: Final = 150.0
 _DAMPING: Final = 0.2  # in units of the usual prior precision
 # The survey of a pole that is displaced by more than this means little, and damps its steps less.
 _REMOUNTED_M: Final = 1.8
 _MIN_DAMPING_SHARE: Final = 0.2
+_MIN_LATENCY_DAMPING_SHARE: Final = 0.02  # for a gross latency, which pedestrians show only weakly
 _HALVING_LOG_ODDS: Final = 8.0  # the evidence of a movement that halves _REMOUNTED_M
 # After a longer step, the past pairs were probably mismatched, so the initial updates are repeated.
 _MAX_SETTLED_STEP_M: Final = 0.2
@@ -58,9 +58,10 @@ _INITIAL_DECAY: Final = 0.8
 
 
 @internal_kernel
-def reset_estimate(estimate: Record, group: Record) -> None:
-    """Forget the past pairs, and keep the errors."""
-    size = group.member_count * ERROR_COUNT
+def reset_estimate(group: Record) -> None:
+    """Forget the past pairs after an abrupt change of the errors."""
+    size, estimate = group.member_count * ERROR_COUNT, group.estimate
+    group.change_count += 1
     estimate.information[: size * size] = 0.0
     estimate.gradient[:] = 0.0
     estimate.update_count = 0
@@ -129,20 +130,19 @@ def _add_pair(
 def _add_prior(system: Record, group: Record, estimate: Record, column: int) -> None:
     """Add the prior of one column to system, eliminating and updating the COMMON row."""
     size, errors = group.member_count * ERROR_COUNT, estimate.errors
-    deviation = measure_deviation(group, errors, COMMON, column)
-    log_odds = get_movement_log_odds(group, COMMON, column)
-    total = evaluate_prior(deviation, COMMON, column, log_odds)[1]
-    moment = -total * deviation
+    is_shared, total, moment = column >= RANGE_SCALE, 1.0, 0.0
+    if is_shared:
+        deviation = measure_deviation(group, errors, COMMON, column)
+        total = evaluate_prior(deviation, COMMON, column, 0.0)[1]
+        moment = -total * deviation
     for member in range(group.member_count):
         deviation = measure_deviation(group, errors, member, column)
-        # Relative to the COMMON row its error is gross, so the prior would not resist false pairs.
-        is_independent = column == HEADING and lacks_common_turn(group, errors, member)
-        if is_independent:
-            deviation = wrap_angle(errors[member, column] - group.priors[member, column])
         # A pole that has only turned keeps the prior of its position.
-        log_odds = get_movement_log_odds(group, member, column) * (column == HEADING)
+        log_odds = group.movement_log_odds[member] * (column == HEADING)
         precision = evaluate_prior(deviation, member, column, log_odds)[1]
         damping = _DAMPING / USUAL_SIGMAS[column] ** 2
+        if column == LATENCY:
+            damping *= max(precision * USUAL_SIGMAS[column] ** 2, _MIN_LATENCY_DAMPING_SHARE)
         if column <= HEADING:
             offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
             tolerance_m = _REMOUNTED_M / (1 + group.movement_log_odds[member] / _HALVING_LOG_ODDS)
@@ -150,9 +150,9 @@ def _add_prior(system: Record, group: Record, estimate: Record, column: int) -> 
             precision *= survey_weight
             damping *= max(survey_weight, _MIN_DAMPING_SHARE)
         unknown = member * ERROR_COUNT + column
-        # A pole without pairs must not drift towards the heading error of the others.
-        precision *= column != HEADING or estimate.information[unknown * size + unknown] > 0
-        coupling = 0.0 if is_independent else precision
+        # A pole without pairs keeps the pose and the latency that a knock or a search gave it.
+        precision *= is_shared or estimate.information[unknown * size + unknown] > 0
+        coupling = precision * is_shared
         total, moment = total + coupling, moment + coupling * deviation
         system[unknown, unknown] += precision + damping
         system[unknown, size] -= precision * deviation
@@ -212,19 +212,13 @@ def _take_step(system: Record, group: Record, estimate: Record, free_mask: int) 
 
 @kernel
 def refine_estimate(
-    scene: Record,
-    group: Record,
-    sightings: RecordArray,
-    estimate: Record,
-    used_mask: int,
-    free_mask: int,
-    elapsed_s: float,
+    scene: Record, group: Record, sightings: RecordArray, used_mask: int, elapsed_s: float
 ) -> None:
-    """Add the pairs among used_mask to estimate, and move the errors of free_mask.
+    """Add the pairs among the members in used_mask to the estimate, and move their errors.
 
-    The scene must be matched for all members under estimate.errors. elapsed_s is the time since
-    the previous call.
+    The scene must be matched for all members. elapsed_s is the time since the previous call.
     """
+    estimate = group.estimate
     initial_weight = _INITIAL_WEIGHT * _INITIAL_DECAY ** min(estimate.update_count, 100)
     total_weight = 0.0
     for pair in range(scene.pair_count):
@@ -239,7 +233,7 @@ def refine_estimate(
             total_weight += weight
     if total_weight == 0:
         return
-    _take_step(scene.system, group, estimate, free_mask)
+    _take_step(scene.system, group, estimate, used_mask)
     retention = math.exp(-total_weight / (_MEMORY_PAIR_COUNT * group.member_count))
     retention *= 1 - initial_weight
     size = group.member_count * ERROR_COUNT
@@ -248,3 +242,15 @@ def refine_estimate(
     for index in range(size):
         estimate.gradient[index] *= retention
     estimate.update_count += 1
+
+
+@internal_kernel
+def pool_biases(groups: RecordArray) -> None:
+    """Pull the biases that the encoder causes at every pole to their mean over the groups."""
+    for column in (RANGE_OFFSET, SURFACE_SHARE):
+        total = count = 0.0
+        for group in groups:
+            if group.estimate.errors[COMMON, column]:
+                total, count = total + group.estimate.errors[COMMON, column], count + 1
+        for group in groups:
+            group.priors[COMMON, column] = total / (count + _BIAS_PRIOR_COUNT)

@@ -123,7 +123,7 @@ def project_sightings(
             scene.velocity_m2_s2[row] = sighting.velocity_m2_s2
             age_s = (scene.frame - sighting.frame) * FRAME_PERIOD_S + sighting.reported_age_s
             scene.age_s[row] = age_s + errors[member, LATENCY]
-            scene.existence[row], scene.length_m[row] = sighting.existence, sighting.length_m
+            scene.existence[row] = sighting.existence
             scene.vehicle_probability[row] = sighting.vehicle_probability
             scene.categories[row] = sighting.category
 

@@ -10,25 +10,25 @@ from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.fusion.calibration.health import INITIAL_DETECTION_RATE, INITIAL_MATCH_RATE
+from polefuse.fusion.calibration.agreement import INITIAL_MATCH_RATE
+from polefuse.fusion.calibration.applied_poses import apply_estimates
+from polefuse.fusion.calibration.collection import collect_sightings
+from polefuse.fusion.calibration.comparison import COMPARISON_PERIOD_FRAMES, compare_groups
+from polefuse.fusion.calibration.health import INITIAL_DETECTION_RATE
+from polefuse.fusion.calibration.knocks import detect_knocks
 from polefuse.fusion.calibration.priors import read_pole_priors
-from polefuse.fusion.calibration.scheduling import (
-    MAX_SEARCH_CREDIT,
-    calibrate_frame,
-    publish_groups,
-)
-from polefuse.fusion.calibration.search import SEARCH_DTYPE
+from polefuse.fusion.calibration.proposals.monitor import ProposalMonitor
+from polefuse.fusion.calibration.proposals.point_kernels import compile_point_kernels
 from polefuse.fusion.calibration.snapshot import SnapshotCodec
 from polefuse.fusion.calibration.state import (
     ERROR_COUNT,
     GROUP_DTYPE,
     HEADING,
-    HISTORY_LENGTH,
     LATENCY,
+    LOG_LENGTH,
     MAX_MEMBERS,
     MONITOR_DTYPE,
-    REVIEW_DTYPE,
-    SAMPLE_DTYPE,
+    POINT_DTYPE,
     SCENE_DTYPE,
     SECTOR_DTYPE,
     SIGHTING_DTYPE,
@@ -40,43 +40,33 @@ from polefuse.fusion.interface import Coverage, PoleHealth
 from polefuse.fusion.slots import RecordArray
 from polefuse.simd.reference import Reference, create_reference
 
-# Smaller errors are corrected without a report. A good survey leaves a fifth of these.
+# Smaller errors are not reported. A good survey leaves a fifth of these.
 MISALIGNED_RAD: Final = math.radians(2.5)
 MISALIGNED_M: Final = 1.5
 STALE_S: Final = 0.12
-_MAX_NEIGHBOUR_DISTANCE_M: Final = 115.0
 _MIN_COVERAGE: Final = 0.9
 
 
-def _list_neighbours(groups: RecordArray, layout: SectorLayout, members: NDArray[np.int64]) -> None:
-    """Give each group the nearest pole of each nearby intersection, then further ones."""
-    group_rows = layout.pole_intersection_rows
-    for row, group in enumerate(groups):
-        distances_m = np.hypot(*(layout.pole_xy_m - layout.intersection_xy_m[row]).T)
-        order = distances_m.argsort(kind="stable")
-        order = order[(distances_m[order] < _MAX_NEIGHBOUR_DISTANCE_M) & (group_rows[order] != row)]
-        nearest = np.sort(np.unique(group_rows[order], return_index=True)[1])
-        neighbours = np.append(order[nearest], np.delete(order, nearest))
-        pole_rows = np.append(np.flatnonzero(group_rows == row), neighbours)[:MAX_MEMBERS]
-        group["neighbour_count"] = len(pole_rows) - group["member_count"]
-        group["bridge_groups"][: len(pole_rows)] = group_rows[pole_rows]
-        group["bridge_members"][: len(pole_rows)] = members[pole_rows]
-
-
 class SectorCalibration:
-    """Maintains the pose, latency, biases, noise, field of view and weight in each pole record."""
+    """Maintains the pose, latency, biases, noise, field of view and weight in each pole record.
+
+    Attributes:
+        monitor: Computes the proposals. Between frames, call its run_step while it has_step.
+    """
 
     def __init__(
         self,
         layout: SectorLayout,
         section: Mapping[str, Any],
         poles: RecordArray,
+        fusion: Reference,
         origin_xy_m: NDArray[np.float64],
     ) -> None:
-        """section is the bundle's `calibration`. The positions in poles are from origin_xy_m."""
-        self._poles = poles
+        """section is the bundle's `calibration`, and poles are those of the Workspace fusion."""
+        self._poles, self._fusion, self._frame = poles, fusion, 0
         priors = read_pole_priors(section, layout.pole_ids.tolist())
         prior_values = np.array([msgspec.structs.astuple(prior) for prior in priors])
+        prior_values[:, LATENCY] += layout.pole_latency_s
         groups: RecordArray = np.zeros(layout.intersection_count, GROUP_DTYPE)
         members = np.zeros(layout.pole_count, np.int64)
         for pole_row, group_row in enumerate(layout.pole_intersection_rows):
@@ -87,65 +77,91 @@ class SectorCalibration:
         groups["origins_m"][self._pole_index] = (layout.pole_xy_m - origin_xy_m) @ [1, 1j]
         groups["centre_m"] = (layout.intersection_xy_m - origin_xy_m) @ [1, 1j]
         groups["priors"][self._pole_index] = prior_values[:, :ERROR_COUNT]
-        groups["current"]["errors"] = groups["priors"]
-        _list_neighbours(groups, layout, members)
+        groups["estimate"]["errors"] = groups["priors"]
+        groups["period"] = COMPARISON_PERIOD_FRAMES
+        groups["pairs"]["match_rates"] = INITIAL_MATCH_RATE
         self._state = CalibrationState(
             sector=np.zeros(1, SECTOR_DTYPE),
             groups=groups,
             monitors=np.zeros(layout.pole_count, MONITOR_DTYPE),
             sightings=np.zeros((layout.pole_count, TOKENS_PER_POLE), SIGHTING_DTYPE),
             landmarks=np.zeros((layout.pole_count + 1, TOKENS_PER_POLE), SIGHTING_DTYPE),
-            history=np.zeros((layout.pole_count, HISTORY_LENGTH), SAMPLE_DTYPE),
+            logs=np.zeros((layout.pole_count, LOG_LENGTH), POINT_DTYPE),
             variance_priors=prior_values[:, ERROR_COUNT].copy(),
-            has_jumped=np.zeros(layout.pole_count, np.bool_),
             scene=np.zeros(1, SCENE_DTYPE),
-            review=np.zeros(1, REVIEW_DTYPE),
-            bridge=np.zeros(1, GROUP_DTYPE),
-            search=np.zeros(1, SEARCH_DTYPE),
+            scratch_group=np.zeros(1, GROUP_DTYPE),
         )
         self._state.monitors["axis"] = np.exp(1j * layout.pole_heading_rad)
-        self._state.sector["search_credit"] = MAX_SEARCH_CREDIT
-        self._state.sector["match_rate"] = INITIAL_MATCH_RATE
         self._state.sector["detection_rate"] = INITIAL_DETECTION_RATE
         self._reference = create_reference(self._state)
-        self._codec = SnapshotCodec(self._state, layout, members, prior_values)
-        publish_groups(self._state, poles)
+        self._codec = SnapshotCodec(self._state, layout, members)
+        self._faults, self._fault_revision = b"", 0
+        self.monitor = ProposalMonitor(self._state, self._apply_groups)
+        self._apply_groups(list(range(len(groups))))
+        compile_point_kernels()
 
     def record_coverage(self, frame: int, coverage: Coverage) -> None:
         """Record which poles would have sent any new candidate of a working sensor in frame."""
         self._state.monitors["covered_frame"][coverage.new_candidates > _MIN_COVERAGE] = frame
 
-    def observe_frame(self, frame: int, fusion: Reference, coverage: Coverage) -> None:
-        """Learn from the tokens of frame in the Workspace fusion, once they are fused."""
+    def observe_frame(self, frame: int, coverage: Coverage) -> None:
+        """Learn from the tokens of frame, once they are fused."""
+        self._frame = frame
         self.record_coverage(frame, coverage)
-        calibrate_frame(self._reference, frame, fusion, coverage)
+        arguments = self._reference, frame, self._fusion
+        collect_sightings(*arguments, coverage)
+        detect_knocks(*arguments)
+        compare_groups(*arguments)
+        self.monitor.start_frame(frame, has_work=apply_estimates(*arguments))
 
     def get_health(self) -> PoleHealth:
-        """Return each pole's faults, and its errors beyond those that the bundle declares."""
+        """Return each pole's faults, and its estimated errors beyond the accepted values."""
         groups, monitors = self._state.groups, self._state.monitors
-        errors = (groups["current"]["errors"] - groups["priors"])[self._pole_index]
+        errors = (groups["estimate"]["errors"] - groups["priors"])[self._pole_index]
         heading_rad = np.angle(np.exp(1j * errors[:, HEADING]))
-        is_displaced = np.hypot(errors[:, X], errors[:, Y]) > MISALIGNED_M
-        is_reconciled = ~(monitors["is_frozen"] | monitors["is_inconsistent"])
+        is_verified = groups["pairs"]["is_verified"].reshape(-1, MAX_MEMBERS, MAX_MEMBERS)
+        witness_counts = is_verified[self._pole_index].sum(axis=1)
+        has_proposal = monitors["has_proposal"].copy()
+        is_knocked = np.asarray(monitors["knock"].any(axis=1))
+        is_inconsistent = monitors["is_distorted"] | monitors["is_inconsistent"] & ~has_proposal
+        is_reported = has_proposal | (witness_counts > 0)
+        is_reported &= ~(monitors["is_frozen"] | is_inconsistent)
+        is_misaligned = np.hypot(errors[:, X], errors[:, Y]) > MISALIGNED_M
+        is_misaligned |= abs(heading_rad) > MISALIGNED_RAD
+        is_stale = is_reported & (abs(errors[:, LATENCY]) > STALE_S)
         return PoleHealth(
             weights=self._poles["weight"].copy(),
             is_frozen=monitors["is_frozen"].copy(),
-            is_inconsistent=monitors["is_inconsistent"] & ~monitors["is_frozen"],
-            is_misaligned=is_reconciled & (is_displaced | (abs(heading_rad) > MISALIGNED_RAD)),
-            is_stale=is_reconciled & (errors[:, LATENCY] > STALE_S),
+            is_inconsistent=is_inconsistent & ~monitors["is_frozen"],
+            is_misaligned=is_knocked | is_reported & (is_misaligned | has_proposal & ~is_stale),
+            is_stale=is_stale,
+            is_knocked=is_knocked,
+            has_proposal=has_proposal,
+            is_ambiguous=monitors["is_ambiguous"].copy(),
+            is_doubtful=self.find_doubtful_poles(),
+            witness_counts=witness_counts,
+            road_user_counts=monitors["road_user_count"].copy(),
             offset_xy_m=errors[:, [X, Y]],
             heading_error_rad=heading_rad,
             latency_s=errors[:, LATENCY],
             visibilities=self._poles["visibilities"].copy(),
         )
 
-    def find_ambiguous_poles(self) -> NDArray[np.bool_]:
-        """Return by pole row whether it is unknown which poles of its intersection have moved."""
-        return np.asarray(self._state.groups["is_ambiguous"][self._pole_index[0]], np.bool_)
-
     def find_doubtful_poles(self) -> NDArray[np.bool_]:
         """Return by pole row whether the pole is fused, although its objects may be misplaced."""
-        return self.find_ambiguous_poles() & (self._poles["weight"] > 0)
+        return np.asarray(self._poles["is_doubtful"], np.bool_)
+
+    def pack_faults(self) -> bytes:
+        """Return the knocks, proposals and exclusions, which no new owner may lack."""
+        revision = self._state.sector["fault_revision"].item()
+        if revision != self._fault_revision:
+            self._faults, self._fault_revision = self._codec.pack_faults(), revision
+        return self._faults
+
+    def restore_faults(self, content: bytes) -> None:
+        """Continue from another owner's pack_faults, after any restore_snapshot."""
+        if content != self.pack_faults():
+            self._apply_groups(self._codec.restore_faults(content))
 
     def pack_snapshot(self) -> bytes:
         """Return what a standby, or the fusion of a changed layout, needs to continue."""
@@ -153,5 +169,11 @@ class SectorCalibration:
 
     def restore_snapshot(self, snapshot: bytes) -> None:
         """Continue from a snapshot, for each pole whose survey and prior are unchanged."""
-        self._codec.restore_state(snapshot)
-        publish_groups(self._state, self._poles)
+        self._apply_groups(self._codec.restore_state(snapshot))
+
+    def _apply_groups(self, group_rows: list[int]) -> None:
+        groups = self._state.groups
+        groups["is_changed"][group_rows] = True
+        # The visibilities are written only after a refinement.
+        groups["updated_frame"][group_rows] = groups["compared_frame"][group_rows]
+        apply_estimates(self._reference, self._frame, self._fusion)

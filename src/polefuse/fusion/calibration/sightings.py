@@ -114,7 +114,7 @@ def add_sightings(
         sighting.frame = frame
         _describe_token(sighting, token, pole, rotation)
         sighting.existence = slot.estimate.existence if has_slot else 0.0
-        sighting.length_m = slot.estimate.length_m * has_slot
+        sighting.object_id = slot.object_id
         if has_slot:
             _describe_slot(sighting, token, slot.estimate, rotation)
         count += 1

@@ -1,4 +1,8 @@
-"""The part of calibration that outlives a change of owner or of layout, as bytes."""
+"""The parts of calibration that outlive a change of owner or of layout, as bytes.
+
+The fault records of the faulty poles are small, and every decided plan carries them. A snapshot
+adds the fine estimates of all poles, which a new owner can also learn again.
+"""
 
 import hashlib
 from typing import Final
@@ -7,73 +11,174 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
-from polefuse.fusion.calibration.state import CATEGORY_COUNT, COMMON, ERROR_COUNT, CalibrationState
+from polefuse.fusion.calibration.proposals.views import set_estimated_poses
+from polefuse.fusion.calibration.state import (
+    CATEGORY_COUNT,
+    COMMON,
+    ERROR_COUNT,
+    FAULT_FLAGS,
+    MAX_MEMBERS,
+    POSE_COUNT,
+    CalibrationState,
+)
 from polefuse.fusion.poles import BEARING_BIN_COUNT
 from polefuse.fusion.slots import RecordArray
 
-_MONITOR_FIELDS: Final = [
+_FULL_EVIDENCE: Final = 10.0  # the next comparison lowers it to the maximum of each test
+_FAULT_FIELDS: Final = [
+    ("knock", "<f4", POSE_COUNT),
+    ("road_user_count", "<u2", ()),
+    *((name, "?", ()) for name in FAULT_FLAGS),
+]
+_FINE_FIELDS: Final = [
     *((name, "<f2", BEARING_BIN_COUNT) for name in ("seen_counts", "missed_counts")),
     ("miss_evidence", "<f2", BEARING_BIN_COUNT),
     ("seen_ranges_m", "<f2", (CATEGORY_COUNT, BEARING_BIN_COUNT)),
-    ("retest_count", "<u2", ()),
     *((name, "<f2", ()) for name in ("log_variance", "variance_information")),
-    ("search_frame", "<i8", ()),
-    *((name, "<f2", ()) for name in ("standstill_evidence", "movement_evidence")),
-    *((name, "?", ()) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
+    ("standstill_evidence", "<f2", ()),
 ]
-# One record per pole.
+_FAULT_DTYPE: Final = np.dtype(
+    [
+        ("key", "<u8"),  # of the pole's ID, survey and prior
+        ("group_key", "<u4"),  # of the keys of its intersection's poles
+        ("errors", "<f4", ERROR_COUNT),
+        ("movement_log_odds", "<f2"),
+        ("verified_mask", "u1"),  # by member
+        *_FAULT_FIELDS,
+    ]
+)
 _SNAPSHOT_DTYPE: Final = np.dtype(
     [
-        ("key", "<u8"),
-        *((name, "<f4", ERROR_COUNT) for name in ("errors", "common_errors")),
+        *_FAULT_DTYPE.descr,
+        ("common_errors", "<f4", ERROR_COUNT),
         ("sector_log_variance", "<f4"),
-        *_MONITOR_FIELDS,
+        *_FINE_FIELDS,
     ]
 )
 
 
+def _hash_rows(rows: NDArray[np.generic], dtype: str) -> NDArray[np.unsignedinteger]:
+    size = np.dtype(dtype).itemsize
+    digests = (hashlib.blake2b(row.tobytes(), digest_size=size).digest() for row in rows)
+    return np.frombuffer(b"".join(digests), dtype)
+
+
 class SnapshotCodec:
-    """Packs and restores state. A record applies only to a pole with the same survey and prior."""
+    """Packs and restores state. A record applies only to a pole with the same survey and prior.
+
+    Malformed content changes nothing.
+    """
 
     def __init__(
-        self,
-        state: CalibrationState,
-        layout: SectorLayout,
-        members: NDArray[np.int64],
-        prior_values: NDArray[np.float64],
+        self, state: CalibrationState, layout: SectorLayout, members: NDArray[np.int64]
     ) -> None:
         self._state, self._group_rows, self._members = state, layout.pole_intersection_rows, members
         offsets_m = layout.pole_xy_m - layout.intersection_xy_m[self._group_rows]
-        values = np.column_stack([offsets_m, layout.pole_heading_rad, prior_values])
+        priors = state.groups["priors"][self._group_rows, members]
+        values = np.column_stack(
+            [offsets_m, layout.pole_heading_rad, priors, state.variance_priors]
+        )
         rows = np.column_stack([layout.pole_ids, np.rint(1000 * values).astype(np.int64)])
-        digests = (hashlib.blake2b(row.tobytes(), digest_size=8).digest() for row in rows)
-        self._keys = np.frombuffer(b"".join(digests), "<u8")
+        self._keys = _hash_rows(rows, "<u8")
+        member_keys = np.zeros((layout.intersection_count, MAX_MEMBERS), "<u8")
+        member_keys[self._group_rows, members] = self._keys
+        self._group_keys = _hash_rows(member_keys, "<u4")[self._group_rows]
+        self._pairs = state.groups["pairs"].reshape(-1, MAX_MEMBERS, MAX_MEMBERS)
+
+    def pack_faults(self) -> bytes:
+        """Return a record for each pole that is excluded, doubtful, knocked or has a proposal."""
+        rows = np.flatnonzero(self._state.monitors["is_faulty"])
+        return self._build_records(rows, _FAULT_DTYPE).tobytes()
 
     def pack_state(self) -> bytes:
         """Return the estimates and faults of all poles."""
-        errors = self._state.groups["current"]["errors"]
-        records: RecordArray = np.zeros(len(self._keys), _SNAPSHOT_DTYPE)
-        records["key"], records["errors"] = self._keys, errors[self._group_rows, self._members]
-        records["common_errors"] = errors[self._group_rows, COMMON]
-        records["sector_log_variance"] = self._state.sector["log_variance"]
-        for name, *_ in _MONITOR_FIELDS:
-            records[name] = self._state.monitors[name]
+        state = self._state
+        records = self._build_records(np.arange(len(self._keys)), _SNAPSHOT_DTYPE)
+        records["common_errors"] = state.groups["estimate"]["errors"][self._group_rows, COMMON]
+        records["sector_log_variance"] = state.sector["log_variance"]
+        for name, *_ in _FINE_FIELDS:
+            records[name] = state.monitors[name]
         return records.tobytes()
 
-    def restore_state(self, snapshot: bytes) -> None:
-        """Adopt the records of snapshot that apply. A malformed snapshot changes nothing."""
-        if len(snapshot) % _SNAPSHOT_DTYPE.itemsize:
-            return
-        records: RecordArray = np.frombuffer(snapshot, _SNAPSHOT_DTYPE)
+    def restore_faults(self, content: bytes) -> list[int]:
+        """Replace all faults by those of pack_faults. Return the rows of the changed groups."""
+        if (decoded := self._decode_records(content, _FAULT_DTYPE)) is None:
+            return []
+        (rows, records), monitors = decoded, self._state.monitors
+        cleared_rows = np.setdiff1d(np.flatnonzero(monitors["is_faulty"]), rows)
+        self._clear_faults(cleared_rows)
+        self._restore_records(rows, records)
+        # A snapshot may be older than the fault, whose flag would end without its evidence.
+        for name, evidence in (
+            ("is_inconsistent", "miss_evidence"),
+            ("is_frozen", "standstill_evidence"),
+        ):
+            monitors[evidence][rows[monitors[name][rows]]] = _FULL_EVIDENCE
+        return self._restart_groups(np.append(rows, cleared_rows))
+
+    def restore_state(self, snapshot: bytes) -> list[int]:
+        """Adopt the records of pack_state that apply. Return the rows of the changed groups."""
+        decoded = self._decode_records(snapshot, _SNAPSHOT_DTYPE)
+        if decoded is None or not len(decoded[0]):
+            return []
+        (rows, records), state = decoded, self._state
+        state.groups["estimate"]["errors"][self._group_rows[rows], COMMON] = records[
+            "common_errors"
+        ]
+        state.sector["log_variance"] = records["sector_log_variance"][0]
+        for name, *_ in _FINE_FIELDS:
+            state.monitors[name][rows] = records[name]
+        self._restore_records(rows, records)
+        return self._restart_groups(rows)
+
+    def _build_records(self, rows: NDArray[np.int64], dtype: np.dtype[np.void]) -> RecordArray:
+        groups, index = self._state.groups, (self._group_rows[rows], self._members[rows])
+        records: RecordArray = np.zeros(len(rows), dtype)
+        records["key"], records["group_key"] = self._keys[rows], self._group_keys[rows]
+        records["errors"] = groups["estimate"]["errors"][index]
+        records["movement_log_odds"] = groups["movement_log_odds"][index]
+        records["verified_mask"] = np.packbits(self._pairs["is_verified"][index], axis=1)[:, 0]
+        for name, *_ in _FAULT_FIELDS:
+            records[name] = self._state.monitors[name][rows]
+        return records
+
+    def _decode_records(
+        self, content: bytes, dtype: np.dtype[np.void]
+    ) -> tuple[NDArray[np.int64], RecordArray] | None:
+        """Return the pole rows that content applies to and their records; None if malformed."""
+        if len(content) % dtype.itemsize:
+            return None
+        records: RecordArray = np.frombuffer(content, dtype)
         _, rows, source_rows = np.intersect1d(self._keys, records["key"], return_indices=True)
-        records, groups = records[source_rows], self._state.groups
-        is_finite = all(np.isfinite(records[name]).all() for name in _SNAPSHOT_DTYPE.names or ())
-        if not (len(records) and is_finite):
-            return
-        errors, group_rows = groups["current"]["errors"], self._group_rows[rows]
-        errors[group_rows, self._members[rows]] = records["errors"]
-        errors[group_rows, COMMON] = records["common_errors"]
-        groups["is_restored"][group_rows] = True
-        self._state.sector["log_variance"] = records["sector_log_variance"][0]
-        for name, *_ in _MONITOR_FIELDS:
+        records = records[source_rows]
+        is_finite = all(np.isfinite(records[name]).all() for name in dtype.names or ())
+        return (rows, records) if is_finite else None
+
+    def _restore_records(self, rows: NDArray[np.int64], records: RecordArray) -> None:
+        groups, index = self._state.groups, (self._group_rows[rows], self._members[rows])
+        groups["estimate"]["errors"][index] = records["errors"]
+        groups["movement_log_odds"][index] = records["movement_log_odds"]
+        for name, *_ in _FAULT_FIELDS:
             self._state.monitors[name][rows] = records[name]
+        is_unchanged = records["group_key"] == self._group_keys[rows]
+        is_verified = np.unpackbits((records["verified_mask"] * is_unchanged)[:, None], axis=1)
+        self._pairs["is_verified"][index] = is_verified
+        self._pairs["is_verified"].transpose(0, 2, 1)[index] = is_verified
+        # The new survey of another pole has probably settled a doubt.
+        self._clear_faults(rows[records["is_doubtful"] & ~is_unchanged], keeps_knock=True)
+
+    def _clear_faults(self, rows: NDArray[np.int64], keeps_knock: bool = False) -> None:
+        groups, monitors = self._state.groups, self._state.monitors
+        for name in (*FAULT_FLAGS, "miss_evidence", "standstill_evidence"):
+            monitors[name][rows] = 0
+        monitors["knock"][rows] *= keeps_knock
+        errors = groups["priors"][self._group_rows[rows], self._members[rows]]
+        errors[:, :POSE_COUNT] += monitors["knock"][rows]
+        groups["estimate"]["errors"][self._group_rows[rows], self._members[rows]] = errors
+
+    def _restart_groups(self, rows: NDArray[np.int64]) -> list[int]:
+        group_rows: list[int] = np.unique(self._group_rows[rows]).tolist()
+        self._state.monitors["knock_frame"][rows] = 0
+        for group_row in group_rows:
+            set_estimated_poses(self._state.groups[group_row], {})
+        return group_rows

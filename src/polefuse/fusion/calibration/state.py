@@ -13,6 +13,7 @@ from polefuse.simd.vectors import LANE_COUNT
 # The columns of an error vector, named in priors.PolePrior. Each is true minus assumed.
 ERROR_COUNT: Final = 7
 X, Y, HEADING, LATENCY, RANGE_SCALE, RANGE_OFFSET, SURFACE_SHARE = range(ERROR_COUNT)
+POSE_COUNT: Final = HEADING + 1
 
 # A group is the poles of one intersection, and a member is an index into them.
 MAX_MEMBERS: Final = MAX_POLES_PER_INTERSECTION
@@ -24,9 +25,8 @@ MAX_SCENE_ROWS: Final = MAX_MEMBERS * TOKENS_PER_POLE
 MAX_PAIRS: Final = 8192
 MAX_SIGHTING_AGE_FRAMES: Final = 8
 MAX_FAST_TOKENS: Final = 8
-HISTORY_LENGTH: Final = 64
-VOTE_BIN_COUNT: Final = 720
-HISTORY_SIGHTING_COUNT: Final = TOKENS_PER_POLE
+LOG_LENGTH: Final = 1024
+MOVED_EVIDENCE: Final = 4.0  # the movement_log_odds from which a pole counts as moved
 # Poles detect the categories of road users up to different ranges, which ascend in this order.
 CATEGORY_COUNT: Final = 3
 PEDESTRIAN_CATEGORY, CYCLIST_CATEGORY, VEHICLE_CATEGORY = range(CATEGORY_COUNT)
@@ -43,31 +43,36 @@ SIGHTING_DTYPE: Final = np.dtype(
         ("velocity_m2_s2", np.float32),  # variance per axis
         ("reported_age_s", np.float32),
         ("surface_m", np.float32),  # from the object's centre to its edge, towards the pole
-        ("length_m", np.float32),  # of its slot, or 0
         ("vehicle_probability", np.float32),
         ("existence", np.float32),  # of its slot, or 0
+        ("object_id", np.uint32),  # of its slot, if has_velocity
         ("category", np.int32),
         ("has_velocity", np.bool_),  # velocity_m_s is that of its slot
     ],
     align=True,
 )
 
-# One pole's sightings of a past frame, in the axes that the survey implies. See history.py.
-SAMPLE_DTYPE: Final = np.dtype(
+# A past sighting that may be of a moving road user. See sighting_log.py.
+POINT_DTYPE: Final = np.dtype(
     [
-        ("offsets_m", np.complex64, HISTORY_SIGHTING_COUNT),  # from the pole
-        ("velocities_m_s", np.complex64, HISTORY_SIGHTING_COUNT),  # 0 unless it is known to move
-        *((name, np.float32, HISTORY_SIGHTING_COUNT) for name in ("ages_s", "variances_m2")),
-        ("slot_indices", np.int32, HISTORY_SIGHTING_COUNT),
-        # Scratch space: the other pole's matched slot, and the consecutive misses and matches.
-        ("partner_slots", np.int32, HISTORY_SIGHTING_COUNT),
-        *((name, np.int8, HISTORY_SIGHTING_COUNT) for name in ("miss_counts", "match_counts")),
-        ("categories", np.int8, HISTORY_SIGHTING_COUNT),
-        ("is_standing", np.int8, HISTORY_SIGHTING_COUNT),  # 0 if its velocity is unknown
-        ("row_count", np.int32),
-        ("is_complete", np.bool_),
+        ("time_s", np.float64),  # as the pole reports it
+        *((name, np.complex64) for name in ("position_m", "velocity_m_s")),
+        *((name, np.float32) for name in ("variance_m2", "velocity_m2_s2", "surface_m")),
+        ("object_id", np.uint32),
+        ("category", np.int8),
+        ("has_velocity", np.bool_),
     ],
     align=True,
+)
+
+# The flags of a monitor that exclude its pole or make it doubtful, or describe its proposal.
+FAULT_FLAGS: Final = (
+    *("is_frozen", "is_inconsistent", "is_distorted"),
+    "has_proposal",  # its estimate is too far from its applied pose, so it gets no correction
+    "is_rejected",  # it has a proposal, and the other poles single it out
+    "is_doubtful",
+    "is_ambiguous",  # other poles of its group may be the wrong ones
+    "may_be_shifted",  # a shift explains its proposed latency as well
 )
 
 MONITOR_DTYPE: Final = np.dtype(
@@ -76,27 +81,23 @@ MONITOR_DTYPE: Final = np.dtype(
         ("is_complete", np.bool_),  # its newest upload held all of its candidates
         ("covered_frame", np.int64),  # the newest in which it would have sent any new candidate
         ("is_partly_blind", np.bool_),  # in covered_frame, only some of its sensors worked
-        # The first and the last frame of the newest such period.
-        *((name, np.int64) for name in ("sensor_failure_frame", "partly_blind_frame")),
         # The logarithm of the pole's variance scale, minus that of the sector.
         *((name, np.float32) for name in ("log_variance", "variance_information")),
         # By bearing, in the axes that the survey implies. See field_of_view.py.
         *((name, np.float32, BEARING_BIN_COUNT) for name in ("seen_counts", "missed_counts")),
         ("seen_ranges_m", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT)),  # furthest sighting
         ("axis", np.complex64),  # the surveyed heading, of unit length
-        # See health.py.
-        ("miss_evidence", np.float32, BEARING_BIN_COUNT),
-        *((name, np.float32) for name in ("unmatched_excess", "missed_excess", "search_count")),
-        ("moved_excess", np.float32),
-        ("is_corrected", np.bool_),  # since its view last moved
-        ("search_frame", np.int64),
-        *((name, np.bool_) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
-        # See continuity.py.
-        *((name, np.int64) for name in ("landmark_count", "landmark_frame", "hold_count")),
+        ("miss_evidence", np.float32, BEARING_BIN_COUNT),  # see health.py
+        *((name, np.bool_) for name in (*FAULT_FLAGS, "is_excluded", "is_faulty")),
+        ("log_count", np.int64),  # of the points that were ever logged
+        ("road_user_count", np.int64),  # that supported its proposal
+        # See knocks.py.
+        ("knock", np.float64, POSE_COUNT),  # the provisional part of its applied pose
+        ("knock_frame", np.int64),
+        *((name, np.int64) for name in ("landmark_count", "landmark_frame", "hold_frame")),
         ("alive_mask", np.int64),  # token indices that have kept their object since landmark_frame
-        ("landmark_errors", np.float32, HEADING + 1),  # of the pose, at landmark_frame
-        *((name, np.float32) for name in ("landmark_score", "movement_evidence")),
-        ("retest_count", np.int64),  # the samples that will test its correction, see history.py
+        ("landmark_errors", np.float32, POSE_COUNT),  # of the pose, at landmark_frame
+        *((name, np.float32) for name in ("landmark_score", "usual_score")),
         # See standstill.py.
         *((name, np.int64) for name in ("fast_frame", "fast_count")),
         ("fast_offsets_m", np.complex64, MAX_FAST_TOKENS),
@@ -118,75 +119,53 @@ ESTIMATE_DTYPE: Final = np.dtype(
     ]
 )
 
-# Whether poles see the same road users of one category. See history.py.
-OVERLAP_DTYPE: Final = np.dtype(
+# How one member's moving sightings compare with those of another. See agreement.py.
+PAIR_DTYPE: Final = np.dtype(
     [
-        # Moving sightings in another pole's view, and those that it matched.
-        *((name, np.float32) for name in ("shared_count", "matched_count")),
-        ("replay_frame", np.int64),  # in which verdict was last computed
-        *((name, np.int32) for name in ("is_proven", "verdict")),
-    ]
+        *((name, np.float32) for name in ("agreement", "contradiction")),
+        # For the other road users and for vehicles, since a latency displaces only fast ones.
+        *((name, np.float32, 2) for name in ("suspicions", "match_rates")),
+        ("failed_search_count", np.int32),
+        ("is_verified", np.bool_),
+    ],
+    align=True,
 )
 
 GROUP_DTYPE: Final = np.dtype(
     [
         *((name, np.int64) for name in ("member_count", "compared_frame", "updated_frame")),
+        *((name, np.int64) for name in ("logged_frame", "assessed_frame")),
+        ("change_count", np.int64),  # of the abrupt changes of its estimate
         # The group is suspended before resume_frame, and is not suspended before alert_end_frame.
         *((name, np.int64) for name in ("resume_frame", "alert_end_frame")),
+        ("period", np.int64),  # the frames between its comparisons
+        ("is_due", np.bool_),  # in this frame, by its period
+        ("is_changed", np.bool_),  # since its estimates were applied
+        *((name, np.bool_) for name in ("needs_assessment", "needs_search")),
         ("pole_rows", np.int64, MAX_MEMBERS),
         ("origins_m", np.complex128, MAX_MEMBERS),  # the surveyed positions
         ("centre_m", np.complex128),
-        ("priors", np.float64, ERRORS_SHAPE),
-        # The members whose errors the candidate changes, or 0 if there is no candidate.
-        *((name, np.int64) for name in ("candidate_mask", "candidate_frame")),
-        ("candidate_deferred_frame", np.int64),  # the newest in which it waited for more history
-        ("candidate_lead", np.float64),  # its log-odds against current
-        ("candidate_gain", np.float64),  # its log-likelihood ratio on the newest sightings alone
-        ("candidate_weight", np.float64),  # how much the objects in view may still count
-        # The part of the lead that moving objects gave, and those of poles that have agreed.
-        *((name, np.float64) for name in ("candidate_motion_lead", "candidate_overlap_lead")),
-        # All that matches have added to the lead, and the part that resolves a contradiction.
-        *((name, np.float64) for name in ("candidate_support", "candidate_resolved_support")),
-        # See history.py.
-        *((name, np.int64) for name in ("sample_count", "sample_frame")),
-        ("retest_sample_count", np.int64),  # no correction is withdrawn below this sample_count
-        ("sample_frames", np.int64, HISTORY_LENGTH),
-        ("pair_overlaps", OVERLAP_DTYPE, MAX_MEMBERS**2 * CATEGORY_COUNT),
-        # By pair: the newest frame in which a lag explained an object of an agreed category.
-        ("lag_support_frames", np.int64, (MAX_MEMBERS, MAX_MEMBERS)),
-        ("movement_log_odds", np.float64, MAX_MEMBERS),  # each monitor's movement_evidence
-        # The members, followed by neighbour_count nearby poles of other groups. See anchoring.py.
-        *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
-        ("neighbour_count", np.int64),
-        ("anchor_evidence", np.float64, MAX_MEMBERS + 1),
-        ("anchored_mask", np.int64),  # the members that anchor_evidence is about
-        ("is_ambiguous", np.int64),  # another anchor is about as probable
-        ("is_restored", np.int64),  # a snapshot has replaced current.errors
-        ("has_lag_evidence", np.int64),
-        ("lag_evidence", np.float32, 2**MAX_MEMBERS * LANE_COUNT),  # [subset, lag], see latency.py
-        ("current", ESTIMATE_DTYPE),
-        ("candidate", ESTIMATE_DTYPE),
-    ]
+        ("priors", np.float64, ERRORS_SHAPE),  # what the site file and the bundle declare
+        ("movement_log_odds", np.float64, MAX_MEMBERS),  # that its own view has shown a knock
+        ("pairs", PAIR_DTYPE, MAX_MEMBERS**2),  # row-major; see agreement.get_pair
+        ("estimate", ESTIMATE_DTYPE),
+    ],
+    align=True,
 )
 
 SECTOR_DTYPE: Final = np.dtype(
     [
         *((name, np.float64) for name in ("log_variance", "variance_information")),
-        # Over all poles: the share of sightings with a match, and of objects that a pole has.
-        *((name, np.float64) for name in ("match_rate", "detection_rate")),
-        ("search_credit", np.float64),  # the number of searches that may start
-        *((name, np.int64) for name in ("frame_count", "search_count")),
-        # See pooling.py: a heading error, how many groups have it, and recent corrections.
-        ("heading_rad", np.float64),
-        ("turned_group_count", np.int64),
-        ("pose_fault_count", np.float64),
-        ("lag_counts", np.float64, LANE_COUNT),
+        ("detection_rate", np.float64),  # the share of the other poles' objects that a pole has
+        ("knock_count", np.float64),  # recent ones
+        ("frame_count", np.int64),
+        ("fault_revision", np.int64),  # increases when the state of a faulty pole may have changed
     ]
 )
 
 _ROW_NAMES: Final = (
     *("x_m", "y_m", "xx_m2", "xy_m2", "yy_m2", "vx_m_s", "vy_m_s", "velocity_m2_s2"),
-    *("age_s", "vehicle_probability", "existence", "length_m"),
+    *("age_s", "vehicle_probability", "existence"),
 )
 _PADDED_ROWS: Final = MAX_SCENE_ROWS + LANE_COUNT
 
@@ -202,46 +181,11 @@ SCENE_DTYPE: Final = np.dtype(
         ("pair_rows", np.int32, (MAX_PAIRS, 2)),
         ("pair_ratios", np.float32, MAX_PAIRS),
         ("ratio_sums", np.float32, (MAX_SCENE_ROWS, MAX_MEMBERS)),  # by the other row's member
-        ("current_scores", np.float64, MAX_SCENE_ROWS),  # score_row under group.current
-        ("speeds_m_s", np.float64, MAX_SCENE_ROWS),
         ("witness_masks", np.int64, MAX_SCENE_ROWS),  # the members that have a match for the row
         ("dissent_masks", np.int64, MAX_SCENE_ROWS),  # those that see its position, but have none
-        ("is_resolved", np.int64, MAX_SCENE_ROWS),  # the candidate turns a dissent into a match
-        ("lag_gains", np.float32, MAX_MEMBERS**2 * LANE_COUNT),  # [late, punctual member, lag]
         ("jacobian", np.complex128, 2 * ERROR_COUNT),
         # The normal equations. The next column is their right side, and the next row is scratch.
         ("system", np.float64, (MAX_UNKNOWNS + 1, MAX_UNKNOWNS + 1)),
-    ]
-)
-
-# What other poles saw of one row of a sample. See review.py.
-_MATCH_DTYPE: Final = np.dtype(
-    [
-        ("offset_m", np.complex64),
-        ("velocity_m_s", np.complex64),  # if is_matched
-        *((name, np.bool_) for name in ("is_matched", "is_in_view")),
-        ("is_unique", np.bool_),  # if is_matched: the other pole has no second sighting nearby
-    ],
-    align=True,
-)
-
-# A matched road user, at the oldest of its matches so far.
-_USER_DTYPE: Final = np.dtype(
-    [
-        ("offset_m", np.complex64),
-        ("step", np.int64),
-        *((name, np.float64) for name in ("age_s", "travel_m", "previous_travel_m")),
-    ]
-)
-
-REVIEW_DTYPE: Final = np.dtype(
-    [
-        ("current_matches", _MATCH_DTYPE, HISTORY_SIGHTING_COUNT),
-        ("proposed_matches", _MATCH_DTYPE, HISTORY_SIGHTING_COUNT),
-        ("users", _USER_DTYPE, 4 * HISTORY_SIGHTING_COUNT),  # a ring buffer
-        ("user_count", np.int64),
-        ("votes", np.float32, VOTE_BIN_COUNT),
-        ("voters", np.int32, VOTE_BIN_COUNT),  # the last sighting that voted for each bin
     ]
 )
 
@@ -254,10 +198,7 @@ class CalibrationState(NamedTuple):
     monitors: RecordArray  # [pole]
     sightings: RecordArray  # [pole, TOKENS_PER_POLE]
     landmarks: RecordArray  # [pole + 1, TOKENS_PER_POLE] of SIGHTING_DTYPE; the last is scratch
-    history: RecordArray  # [pole, HISTORY_LENGTH] of SAMPLE_DTYPE, a ring buffer
+    logs: RecordArray  # [pole, LOG_LENGTH] of POINT_DTYPE, a ring buffer
     variance_priors: NDArray[np.float64]  # [pole]
-    has_jumped: NDArray[np.bool_]  # [pole], set when it is excluded or its errors change abruptly
     scene: RecordArray  # [1], scratch space
-    search: RecordArray  # [1], scratch space
-    review: RecordArray  # [1], scratch space
-    bridge: RecordArray  # [1], scratch space of GROUP_DTYPE
+    scratch_group: RecordArray  # [1]

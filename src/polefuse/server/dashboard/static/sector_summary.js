@@ -3,7 +3,7 @@
 import { computeOnTimeFraction, sumHistograms, sumValues } from "./latency.js";
 
 const POLE_FAULTS = [
-  "silent", "blind", "frozen", "misaligned", "stale", "inconsistent", "wrong_bundle",
+  "doubtful", "silent", "blind", "frozen", "misaligned", "stale", "inconsistent", "wrong_bundle",
 ];
 
 /** Return, by sector ID, the newest and oldest status of each reachable replica. */

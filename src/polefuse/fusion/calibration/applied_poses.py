@@ -1,0 +1,156 @@
+"""Derives what fusion applies from the estimates. No other module writes a pole's pose or latency.
+
+    applied = accepted + knock + correction
+
+The accepted values are those of the site file and the bundle. The knock is zero unless the pole's
+own view has shown one. The correction is the rest of the estimate, scaled to the limits here.
+"""
+
+import math
+from typing import Final
+
+from polefuse.fusion.calibration.field_of_view import publish_visibilities
+from polefuse.fusion.calibration.sightings import get_survey_rotation
+from polefuse.fusion.calibration.state import (
+    HEADING,
+    LATENCY,
+    POSE_COUNT,
+    RANGE_OFFSET,
+    RANGE_SCALE,
+    SURFACE_SHARE,
+    CalibrationState,
+    X,
+    Y,
+)
+from polefuse.fusion.forgetting import forget_pole
+from polefuse.fusion.geometry import clip_magnitude, wrap_angle
+from polefuse.fusion.slots import Record, RecordArray, SlotTable
+from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.reference import Reference
+
+# A correction moves no point within LIMIT_RANGE_M of its pole by more than MAX_CORRECTION_M.
+LIMIT_RANGE_M: Final = 40.0
+MAX_CORRECTION_M: Final = 1.5
+MAX_LATENCY_CORRECTION_S: Final = 0.1  # the same distance at 15 m/s
+# With r the relative scale and t the turn, |(1 + r) exp(i t) - 1| <= sqrt(1 + r) hypot(r, t).
+_LEVER_MARGIN: Final = math.sqrt(1 + MAX_CORRECTION_M / LIMIT_RANGE_M)
+# For this long, the other poles refine a knock, which the pole's own view gives only roughly.
+_KNOCK_SETTLING_FRAMES: Final = 50
+_ASSESSMENT_PERIOD_FRAMES: Final = 20
+# A pole whose tokens at TYPICAL_RANGE_M move by more than _JUMP_M loses the slots it alone saw.
+TYPICAL_RANGE_M: Final = 25.0
+_JUMP_M: Final = 1.5
+
+
+@internal_kernel
+def _measure_deviation(group: Record, monitor: Record, member: int, column: int) -> float:
+    """Return the estimate minus the accepted value and the knock."""
+    deviation = group.estimate.errors[member, column] - group.priors[member, column]
+    if column < POSE_COUNT:
+        deviation -= monitor.knock[column]
+    return float(wrap_angle(deviation) if column == HEADING else deviation)
+
+
+@internal_kernel
+def _measure_displacement(group: Record, monitor: Record, member: int) -> float:
+    """Return an upper bound on how far the deviations move a point within LIMIT_RANGE_M."""
+    x_m, y_m, turn_rad, scale, offset_m = (
+        _measure_deviation(group, monitor, member, X),
+        _measure_deviation(group, monitor, member, Y),
+        _measure_deviation(group, monitor, member, HEADING),
+        _measure_deviation(group, monitor, member, RANGE_SCALE),
+        _measure_deviation(group, monitor, member, RANGE_OFFSET),
+    )
+    lever_m = _LEVER_MARGIN * (LIMIT_RANGE_M + abs(group.priors[member, RANGE_OFFSET]))
+    scale /= 1 + group.priors[member, RANGE_SCALE]
+    return float(math.hypot(x_m, y_m) + abs(offset_m) + lever_m * math.hypot(turn_rad, scale))
+
+
+@internal_kernel
+def _settle_knock(group: Record, monitor: Record, member: int, frame: int) -> bool:
+    """Refine a new knock, and remove one that a correction can replace. Return if one remains."""
+    if not monitor.knock.any():
+        return False
+    x_m, y_m, turn_rad = monitor.knock[X], monitor.knock[Y], monitor.knock[HEADING]
+    if 0 <= frame - monitor.knock_frame < _KNOCK_SETTLING_FRAMES and not monitor.has_proposal:
+        x_m += _measure_deviation(group, monitor, member, X)
+        y_m += _measure_deviation(group, monitor, member, Y)
+        turn_rad += _measure_deviation(group, monitor, member, HEADING)
+    monitor.knock[:] = 0.0
+    if _measure_displacement(group, monitor, member) <= MAX_CORRECTION_M:
+        return False
+    monitor.knock[X], monitor.knock[Y], monitor.knock[HEADING] = x_m, y_m, wrap_angle(turn_rad)
+    return True
+
+
+@internal_kernel
+def _limit_error(group: Record, monitor: Record, member: int, column: int, share: float) -> float:
+    """Return the applied value of one column, with that share of its deviation."""
+    correction = (share - 1) * _measure_deviation(group, monitor, member, column)
+    return float(group.estimate.errors[member, column] + correction)
+
+
+@internal_kernel
+def _write_pose(group: Record, monitor: Record, member: int, pole: Record) -> bool:
+    """Write the applied pose, range and latency. Return whether the estimate exceeds a limit."""
+    displacement_m = _measure_displacement(group, monitor, member)
+    lag_s = _measure_deviation(group, monitor, member, LATENCY)
+    is_corrected = not monitor.has_proposal
+    share = is_corrected * MAX_CORRECTION_M / max(displacement_m, MAX_CORRECTION_M)
+    pole.x_m = group.origins_m[member].real + _limit_error(group, monitor, member, X, share)
+    pole.y_m = group.origins_m[member].imag + _limit_error(group, monitor, member, Y, share)
+    heading_rad = pole.configured_heading_rad + _limit_error(group, monitor, member, HEADING, share)
+    pole.heading_rad = heading_rad
+    pole.cosine, pole.sine = math.cos(heading_rad), math.sin(heading_rad)
+    pole.range_scale = 1 + _limit_error(group, monitor, member, RANGE_SCALE, share)
+    pole.range_offset_m = _limit_error(group, monitor, member, RANGE_OFFSET, share)
+    correction_s = is_corrected * clip_magnitude(lag_s, MAX_LATENCY_CORRECTION_S)
+    pole.latency_s = group.priors[member, LATENCY] + correction_s
+    return displacement_m > MAX_CORRECTION_M or abs(lag_s) > MAX_LATENCY_CORRECTION_S
+
+
+@internal_kernel
+def _apply_group(
+    state: CalibrationState, group: Record, poles: RecordArray, table: SlotTable, frame: int
+) -> None:
+    """Write the group's applied values, weights and doubts to the records that fusion reads."""
+    is_assessment_due = frame - group.assessed_frame >= _ASSESSMENT_PERIOD_FRAMES
+    for member, row in enumerate(group.pole_rows[: group.member_count]):
+        pole, monitor = poles[row], state.monitors[row]
+        previous_m, previous_rad = complex(pole.x_m, pole.y_m), float(pole.heading_rad)
+        has_knock = _settle_knock(group, monitor, member, frame)
+        exceeds_limit = _write_pose(group, monitor, member, pole)
+        is_excluded = monitor.is_frozen or monitor.is_inconsistent
+        is_excluded |= monitor.is_distorted or monitor.is_rejected
+        jump_m = abs(previous_m - complex(pole.x_m, pole.y_m))
+        jump_m += TYPICAL_RANGE_M * abs(wrap_angle(previous_rad - pole.heading_rad))
+        if pole.weight > 0 and (is_excluded or jump_m > _JUMP_M):
+            forget_pole(table, row)
+        monitor.is_excluded, pole.weight = is_excluded, not is_excluded
+        is_faulty = is_excluded or has_knock or monitor.has_proposal or monitor.is_doubtful
+        if is_faulty or monitor.is_faulty:
+            pole.is_doubtful = monitor.is_doubtful and not is_excluded
+            state.sector[0].fault_revision += 1
+        monitor.is_faulty = is_faulty
+        group.needs_assessment |= exceeds_limit or is_faulty or monitor.is_ambiguous
+        pole.surface_share = group.estimate.errors[member, SURFACE_SHARE]
+        log_variance = state.sector[0].log_variance + monitor.log_variance
+        pole.variance_scale = state.variance_priors[row] * math.exp(log_variance)
+        if group.updated_frame == group.compared_frame:
+            publish_visibilities(monitor, pole, get_survey_rotation(pole))
+    group.needs_assessment &= is_assessment_due
+
+
+@kernel
+def apply_estimates(reference: Reference, frame: int, fusion: Reference) -> bool:
+    """Pass the changed groups on to the Workspace fusion.
+
+    Return whether a group needs an assessment or a search.
+    """
+    state, workspace, has_work = reference.value, fusion.value, False
+    for group in state.groups:
+        if group.is_changed:
+            _apply_group(state, group, workspace.poles, workspace.table, frame)
+            group.is_changed = False
+        has_work |= group.needs_assessment or group.needs_search
+    return has_work

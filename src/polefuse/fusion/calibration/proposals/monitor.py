@@ -1,0 +1,112 @@
+"""Schedules searches and assessments in short steps, which the caller runs between frames.
+
+The steps are counted and not timed, so a run in virtual time is deterministic.
+"""
+
+from collections.abc import Callable, Iterator
+from typing import Final
+
+import numpy as np
+
+from polefuse.fusion.calibration.agreement import PROBABLE_AGREEMENT, SEARCH_THRESHOLDS
+from polefuse.fusion.calibration.proposals.attribution import assess_group
+from polefuse.fusion.calibration.proposals.reconciliation import PairSearch, get_pairs, verify_pair
+from polefuse.fusion.calibration.state import CalibrationState
+
+_MAX_STEPS_PER_FRAME: Final = 10
+# Steps are paid from a credit, which bounds their mean CPU time but allows a burst. A search has
+# about 25. Pairs that have been searched in vain leave half of the credit for a new fault.
+_CREDIT_PER_FRAME: Final = 0.5
+_MAX_CREDIT: Final = 3000.0
+_VERIFICATION_RANK: Final = 0.5  # among the numbers of failed searches
+_MAX_URGENT_RANK: Final = 1
+
+
+class ProposalMonitor:
+    """apply_groups(group_rows) must pass the groups' changed estimates and flags on to fusion."""
+
+    def __init__(self, state: CalibrationState, apply_groups: Callable[[list[int]], None]) -> None:
+        self._state, self._apply_groups = state, apply_groups
+        self._credit, self._step_count, self._frame = _MAX_CREDIT, 0, 0
+        self._search: Iterator[None] | None = None
+
+    @property
+    def has_step(self) -> bool:
+        """Whether run_step should be called again before the next frame."""
+        return self._step_count > 0
+
+    def start_frame(self, frame: int, has_work: bool) -> None:
+        """Allow the steps that follow frame. has_work is what apply_estimates has returned."""
+        self._frame, self._credit = frame, min(self._credit + _CREDIT_PER_FRAME, _MAX_CREDIT)
+        self._step_count = _MAX_STEPS_PER_FRAME if has_work or self._search else 0
+
+    def run_step(self) -> None:
+        """Assess one group, or else advance a search."""
+        groups = self._state.groups
+        self._step_count -= 1
+        if groups["needs_assessment"].any():
+            self._assess_group(int(groups["needs_assessment"].argmax()))
+            return
+        if self._credit >= 1:
+            self._search = self._search or self._select_search()
+        if self._credit < 1 or not self._search:
+            self._step_count = 0
+            return
+        self._credit -= 1
+        if next(self._search, True):
+            self._search = None
+
+    def run_steps(self) -> None:
+        """Run all steps that follow the newest frame, for a caller without deadlines."""
+        while self.has_step:
+            self.run_step()
+
+    def _assess_group(self, group_row: int) -> None:
+        group = self._state.groups[group_row]
+        group["assessed_frame"], group["needs_assessment"] = self._frame, False
+        assess_group(group, self._state.monitors)
+        self._apply_groups([group_row])
+
+    def _select_search(self) -> Iterator[None] | None:
+        """Return the steps for the due pair with the fewest failed searches."""
+        groups, best = self._state.groups, None
+        max_rank = _MAX_URGENT_RANK if self._credit < _MAX_CREDIT / 2 else np.inf
+        for group_row in np.flatnonzero(groups["needs_search"]).tolist():
+            group = groups[group_row]
+            pairs = get_pairs(group)  # [witness, suspect]
+            ranks = pairs["failed_search_count"]
+            priorities = pairs["suspicions"].max(axis=2) / SEARCH_THRESHOLDS[ranks]
+            is_probable = (pairs["agreement"] > PROBABLE_AGREEMENT) & ~pairs["is_verified"]
+            ranks = np.where(is_probable, _VERIFICATION_RANK, ranks)
+            is_due = (priorities > 1) & (ranks <= max_rank) & ~is_probable
+            is_due |= is_probable & (self._credit > _MAX_CREDIT / 4)
+            is_due[self._state.monitors["is_excluded"][group["pole_rows"][: len(pairs)]]] = False
+            group["needs_search"] = is_due.any()
+            # A faulty pole disagrees with all others, so its column has the largest sum.
+            totals = priorities.sum(axis=0) + priorities
+            for witness, suspect in np.argwhere(is_due).tolist():
+                rank = ranks[witness, suspect], -totals[witness, suspect]
+                option = (*rank, group_row, suspect, witness)
+                best = min(best or option, option)
+        if best is None:
+            return None
+        return (self._verify_pair if best[0] == _VERIFICATION_RANK else self._search_pair)(
+            *best[2:]
+        )
+
+    def _verify_pair(self, group_row: int, suspect: int, witness: int) -> Iterator[None]:
+        yield
+        is_refuted = verify_pair(self._state, self._state.groups[group_row], suspect, witness)
+        if is_refuted and self._credit > _MAX_CREDIT / 2:
+            yield
+            yield from self._search_pair(group_row, suspect, witness)
+
+    def _search_pair(self, group_row: int, suspect: int, witness: int) -> Iterator[None]:
+        group = self._state.groups[group_row]
+        is_promising = yield from PairSearch(self._state, group, suspect, witness).run_steps()
+        pair = get_pairs(group)[witness, suspect]
+        failure_count = pair["failed_search_count"] + (not is_promising)
+        pair["suspicions"] = 0
+        pair["failed_search_count"] = min(failure_count, len(SEARCH_THRESHOLDS) - 1)
+        if group["needs_assessment"]:  # so that no frame or status sees an unattributed estimate
+            self._assess_group(group_row)

@@ -1,0 +1,243 @@
+"""Searches one pair of poles that disagree, and changes their estimates if the evidence suffices.
+
+An estimate is never applied beyond the limits of applied_poses.py, so this moves no pole.
+"""
+
+import math
+from collections.abc import Generator
+from typing import Final
+
+import numpy as np
+
+from polefuse.fusion.calibration.agreement import (
+    INITIAL_MATCH_RATE,
+    MAX_AGREEMENT,
+)
+from polefuse.fusion.calibration.applied_poses import TYPICAL_RANGE_M
+from polefuse.fusion.calibration.priors import MAX_DISPLACEMENT_M
+from polefuse.fusion.calibration.proposals.evidence import (
+    TrackCounts,
+    compute_log_ratio,
+    count_arrivals,
+    count_tracks,
+    find_matched_points,
+    is_one_way,
+    merge_counts,
+)
+from polefuse.fusion.calibration.proposals.search import Candidate, Fault, search_poses
+from polefuse.fusion.calibration.proposals.views import (
+    Pose,
+    View,
+    get_accepted_pose,
+    set_estimated_poses,
+)
+from polefuse.fusion.calibration.state import MAX_MEMBERS, CalibrationState
+from polefuse.fusion.slots import Record, RecordArray
+
+_MIN_POINT_COUNT: Final = 8
+_MIN_VISIBLE_COUNT: Final = 5.0
+_MAX_POINT_COUNT: Final = 256
+_TYPICAL_SPEED_M_S: Final = 10.0
+_DISTINCT_M: Final = 1.5
+# The log-likelihood ratios that a change needs. A vehicle adds up to 2.9.
+_WITHDRAWAL_THRESHOLD: Final = 2.8  # for a return to the accepted values
+_VERIFIED_THRESHOLD: Final = 7.0  # for poles that are known to share road users
+_SMALL_FAULT_THRESHOLD: Final = 4.5  # for their turn or latency, if it cannot reach a follower
+_SMALL_M: Final = 7.0
+_THRESHOLD: Final = 8.0
+_VERIFICATION_THRESHOLD: Final = 5.5  # for the estimates as they are
+_REMOUNTED_THRESHOLD: Final = 13.0  # for a turn with a longer shift than _REMOUNTED_M
+_REMOUNTED_M: Final = 12.0
+_MIN_POLE_SPACING_M: Final = 3.0
+_PROMISING_SHARE: Final = 0.4  # of the threshold, above which a search does not count as failed
+MIN_LATENCY_S: Final = -0.08  # a view cannot be much newer than its pole reports
+_RIVAL_SHARE: Final = 0.8  # of a latency's score, from which a shift explains as much
+_MIN_RANGE_SCALE_ERROR: Final = 0.1
+
+
+def get_pairs(group: Record) -> RecordArray:
+    """Return a view of the group's pairs as [member, other]."""
+    count = group["member_count"]
+    pairs: RecordArray = group["pairs"].reshape(MAX_MEMBERS, MAX_MEMBERS)[:count, :count]
+    return pairs
+
+
+def measure_distance(first: Pose, second: Pose) -> float:
+    """Return about how far apart two poses put a typical vehicle, in metres."""
+    distance_m = abs(first.origin_m - second.origin_m)
+    distance_m += TYPICAL_RANGE_M * abs(first.factor - second.factor)
+    return distance_m + _TYPICAL_SPEED_M_S * abs(first.latency_s - second.latency_s)
+
+
+def verify_pair(state: CalibrationState, group: Record, member: int, witness: int) -> bool:
+    """Mark two members as verified if member follows the tracks of witness under the estimates.
+
+    Return whether that failed although they have had enough road users in view.
+    """
+    view, other, pairs = View(state, group, member), View(state, group, witness), get_pairs(group)
+    tracks, index = other.list_tracks(other.pose), ([member, witness], [witness, member])
+    visible_count = 0.0
+    if min(len(view.points), len(tracks)) >= _MIN_POINT_COUNT:
+        counts = count_tracks(view, view.pose, tracks)
+        visible_count = counts.visible.sum()
+        counts = count_arrivals(view, view.pose, tracks) if is_one_way(counts) else counts
+        pairs["is_verified"][index] |= compute_log_ratio(counts) > _VERIFICATION_THRESHOLD
+    pairs["agreement"][index] *= pairs["is_verified"][index]
+    return bool(visible_count > _MIN_VISIBLE_COUNT and not pairs["is_verified"][member, witness])
+
+
+class PairSearch:
+    """The search of suspect's pose against the tracks of witness. Both are members of group."""
+
+    def __init__(self, state: CalibrationState, group: Record, suspect: int, witness: int) -> None:
+        self._state, self._group, self._suspect, self._witness = state, group, suspect, witness
+        self._rows, self._pairs = group["pole_rows"][: group["member_count"]], get_pairs(group)
+        self._views: dict[int, View] = {}
+
+    def run_steps(self) -> Generator[None, None, bool]:
+        """Return whether the search changed an estimate or found a promising candidate."""
+        change_count = self._group["change_count"]
+        for member in range(len(self._rows)):
+            self._views[member] = View(self._state, self._group, member)
+        yield
+        view, witness = self._views[self._suspect], self._views[self._witness]
+        tracks = witness.list_tracks(witness.pose)
+        if min(len(view.points), len(tracks)) < _MIN_POINT_COUNT:
+            return True
+        # A large fault can leave some matches too, so a full search follows two local ones.
+        candidates, pair = [], self._pairs[self._witness, self._suspect]
+        is_local = pair["agreement"] > 0 and pair["failed_search_count"] % 3 < 2
+        is_local &= not self._state.monitors["is_inconsistent"][self._rows[self._suspect]]
+        for start in self._list_starts():
+            found = yield from search_poses(view, start, tracks, is_local)
+            candidates += [item for item in found if self._is_plausible(item, start)]
+        if not candidates:
+            return False
+        best = max(candidates, key=lambda item: item.score)
+        counts, companions = yield from self._collect_evidence(best.pose)
+        if self._witness not in counts:
+            return False
+        merged = merge_counts([*counts.values()])
+        share = self._weigh_evidence(best, merged)
+        if share >= 1 and change_count == self._group["change_count"]:
+            has_rival = best.fault is Fault.LATENCY and any(
+                item.fault is Fault.SHIFT and item.score > _RIVAL_SHARE * best.score
+                for item in candidates
+            )
+            self._adopt_candidate(best, companions, [*counts], has_rival)
+            self._record_support([self._suspect, *companions, *counts], merged)
+        return share > _PROMISING_SHARE
+
+    def _list_starts(self) -> list[Pose]:
+        """Return the accepted pose relative to the witness, and the estimate if that differs."""
+        monitors, group = self._state.monitors[self._rows], self._group
+        own, other = (
+            get_accepted_pose(group, member, monitors["knock"][member])
+            for member in (self._suspect, self._witness)
+        )
+        accepted = own.follow_change(other, self._views[self._witness].pose)
+        estimate = self._views[self._suspect].pose
+        return (
+            [estimate, accepted]
+            if measure_distance(accepted, estimate) > _DISTINCT_M
+            else [estimate]
+        )
+
+    def _is_plausible(self, candidate: Candidate, start: Pose) -> bool:
+        pose = candidate.pose
+        if candidate.fault is Fault.LATENCY:
+            # If the witness is the late one, the search in the other direction finds it.
+            accepted_s = get_accepted_pose(self._group, self._suspect).latency_s
+            return pose.latency_s > min(accepted_s, 0) + MIN_LATENCY_S
+        if candidate.fault is Fault.RANGE_SCALE:
+            return abs(math.log(abs(pose.factor))) > _MIN_RANGE_SCALE_ERROR
+        # Poles that each watch one approach see alike traffic from each other's positions.
+        is_occupied = self._is_remounted(candidate) and any(
+            abs(pose.origin_m - view.pose.origin_m) < _MIN_POLE_SPACING_M
+            for view in self._views.values()
+        )
+        return abs(pose.origin_m - start.origin_m) < MAX_DISPLACEMENT_M and not is_occupied
+
+    def _is_remounted(self, candidate: Candidate) -> bool:
+        shift_m = abs(candidate.pose.origin_m - self._views[self._suspect].pose.origin_m)
+        return candidate.fault is Fault.TURN_AND_SHIFT and shift_m > _REMOUNTED_M
+
+    def _collect_evidence(
+        self, pose: Pose
+    ) -> Generator[None, None, tuple[dict[int, TrackCounts], list[int]]]:
+        """Return the counts of the members that support pose, and those that must move with it.
+
+        There are no counts if a member agrees with both the suspect and the witness as they are.
+        """
+        view, witness = self._views[self._suspect], self._views[self._witness]
+        supporters, companions = {}, []
+        for member, other in self._views.items():
+            if member == self._suspect or not len(tracks := other.list_tracks(other.pose)):
+                continue
+            yield
+            counts = count_tracks(view, pose, tracks)
+            if counts.gained.sum() > counts.lost.sum():
+                supporters[member] = counts
+                continue
+            yield
+            old_count, new_count = (
+                find_matched_points(view, item, tracks)[-_MAX_POINT_COUNT:].sum()
+                for item in (view.pose, pose)
+            )
+            pair = self._pairs[self._suspect, member]
+            is_worse = counts.lost.sum() > counts.gained.sum() or old_count > 2 * new_count + 2
+            if pair["is_verified"] and pair["agreement"] > 0 and is_worse:
+                companions.append(member)
+                moved = other.pose.follow_change(view.pose, pose)
+                counts = count_tracks(other, moved, witness.list_tracks(witness.pose))
+                if counts.lost.sum() > counts.gained.sum() or (
+                    self._pairs["agreement"][self._witness, member] > 0 and not counts.gained.any()
+                ):
+                    return {}, []
+        return supporters, companions
+
+    def _weigh_evidence(self, candidate: Candidate, counts: TrackCounts) -> float:
+        """Return the log-likelihood ratio of candidate as a share of the one that it needs."""
+        threshold = _REMOUNTED_THRESHOLD if self._is_remounted(candidate) else _THRESHOLD
+        # The remaining sensors of a partly blind pole may watch other lanes.
+        rows = self._rows[[self._suspect, self._witness]]
+        is_related = self._pairs["is_verified"][self._suspect, self._witness]
+        if candidate.fault is Fault.NONE:
+            threshold = _WITHDRAWAL_THRESHOLD
+        elif is_related and not self._state.monitors["is_partly_blind"][rows].any():
+            is_small = measure_distance(candidate.pose, self._views[self._suspect].pose) < _SMALL_M
+            is_small &= candidate.fault in (Fault.LATENCY, Fault.TURN)
+            threshold = _SMALL_FAULT_THRESHOLD if is_small else _VERIFIED_THRESHOLD
+            # If the estimate were right, such a candidate would lose tracks, so misses add nothing.
+            counts = counts._replace(visible=counts.gained) if is_small else counts
+        elif is_one_way(counts) and candidate.fault is not Fault.LATENCY:
+            # The pose may join adjacent lanes.
+            witness = self._views[self._witness]
+            tracks = witness.list_tracks(witness.pose)
+            counts = count_arrivals(self._views[self._suspect], candidate.pose, tracks)
+        return compute_log_ratio(counts) / threshold
+
+    def _adopt_candidate(
+        self, candidate: Candidate, companions: list[int], supporters: list[int], has_rival: bool
+    ) -> None:
+        monitors, pairs, moved = self._state.monitors, self._pairs, [self._suspect, *companions]
+        if candidate.fault in (Fault.RANGE_SCALE, Fault.MIRROR):
+            if not companions:
+                monitors["is_distorted"][self._rows[self._suspect]] = True
+                pairs["agreement"][self._suspect] = pairs["agreement"][:, self._suspect] = 0
+            return
+        old = self._views[self._suspect].pose
+        poses = {item: self._views[item].pose.follow_change(old, candidate.pose) for item in moved}
+        set_estimated_poses(self._group, poses)
+        monitors["may_be_shifted"][self._rows[[*moved, *supporters]]] = has_rival
+        monitors["knock_frame"][self._rows] = 0
+        monitors["missed_counts"][self._rows[moved]] = 0
+        is_moved = np.isin(np.arange(len(pairs)), moved)
+        pairs[is_moved[:, None] != is_moved] = 0, 0, 0, INITIAL_MATCH_RATE, 0, False
+        for index in ((self._suspect, supporters), (supporters, self._suspect)):
+            pairs["agreement"][index], pairs["is_verified"][index] = MAX_AGREEMENT, True
+
+    def _record_support(self, members: list[int], counts: TrackCounts) -> None:
+        rows = self._rows[members]
+        self._state.monitors["road_user_count"][rows] = np.count_nonzero(counts.gained)
+        self._group["needs_assessment"] = True
