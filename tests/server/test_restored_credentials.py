@@ -205,6 +205,11 @@ def test_token_expires_and_its_stream_ends(cluster):
     wait_until(lambda: list_token_statuses(cluster, token) == {401}, 5)
     assert list_token_statuses(cluster, cluster.token) == {200}
     assert "valid until" in cluster.run_command("keys", "list").stdout
+    token = cluster.run_command("keys", "add-token", "alice", "--admin", "--valid-days", 1).stdout
+    cluster.directory.get_token_path("admin").write_text(token)
+    refusal = cluster.run_command("keys", "revoke-token", "admin", expected_status=2).stderr
+    assert "the last admin token that never expires" in refusal
+    assert any("1 token(s) expire" in note for note in fetch_site_summary(cluster.directory).notes)
 
 
 @pytest.mark.processes

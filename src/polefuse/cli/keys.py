@@ -107,6 +107,10 @@ def revoke_token(name: TokenArgument, site: SiteOption = Path()) -> None:
                 f"token {name!r} is the one in {connection.directory.get_token_path('admin')}; "
                 "first put a token from `polefuse keys add-token --admin` there"
             )
+        if all(entry.role != "admin" or entry.expires_at for entry in tokens):
+            raise InputError(
+                f"token {name!r} is the last admin token that never expires; first create another"
+            )
         change_access(connection, replace(access, tokens=tokens))
         report_progress(f"Revoked token {name!r}.")
 
