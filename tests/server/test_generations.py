@@ -310,3 +310,37 @@ def test_restore_of_a_serving_site_keeps_every_delivered_result(cluster):
         assert cluster.fetch_status(name)["worker_restart_count"] == 0
         for frame, expected in results.items():
             assert fetch_result(cluster, name, frame) == (200, expected)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_restore_without_a_member_ends_the_wait_after_a_blackout(cluster, monkeypatch, is_replaced):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    cluster.receive_results(cluster.get_urls()[0], 0, 35)  # Every member has saved them now.
+    assert "n2 is running" in restore_site(cluster, "--without", "n2", expected_status=2)
+    cluster.kill_node("n2")
+    with restart_nodes(cluster, NAMES[:2]):
+        shutil.rmtree(cluster.path / "n1")
+        monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(cluster.path / "new-host"))
+    options = ("--without", "n1", "--without", "n2")
+    assert "two members" in restore_site(cluster, *options, expected_status=2)
+    assert "These nodes took no part: n2" in restore_site(cluster, "--without", "n2")
+    results |= cluster.receive_results(cluster.site.get_node("n1").get_api_url(), 0, 10)
+    if is_replaced:
+        add_spare_nodes(cluster, ["n3"])
+        cluster.run_command("site", "replace-node", "n2", "n3", "--destroyed")
+    else:
+        cluster.start_node("n2")
+        wait_for_refusal(cluster, "n2")
+        with restart_nodes(cluster, ["n2"]):
+            shutil.rmtree(cluster.path / "n2")
+    cluster.wait_until_ready()
+    for url in cluster.get_urls():
+        for frame, expected in results.items():
+            assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == expected
+    for name in cluster.processes:
+        wait_until(lambda name=name: 503 not in list_statuses(cluster, name, results))
+
+
+def list_statuses(cluster, name, frames):
+    return {fetch_result(cluster, name, frame)[0] for frame in range(min(frames), max(frames))}

@@ -21,7 +21,7 @@ from polefuse.config.files import SECRET_MODE, read_file, replace_file
 from polefuse.config.site import Node, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import list_voters
-from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND
 from polefuse.durability import sync_directory
 from polefuse.node_api.status import NodeStatus
 from polefuse.replication.interface import Permit, ReplicaStatus
@@ -30,6 +30,8 @@ DEFAULT_TIMEOUT_S: Final = 30.0
 _POLL_INTERVAL_S: Final = 0.1
 # Members that are still empty this long after their first permit have refused it.
 _FOUNDING_TIMEOUT_S: Final = 5.0
+# While a member is absent, the others ignore a permit from a clock that differs by more.
+_MAX_CLOCK_OFFSET_S: Final = 1.0
 
 # The statuses of each sector's replicas, by sector ID and node name.
 _Statuses = dict[int, dict[str, ReplicaStatus]]
@@ -193,6 +195,7 @@ class HistoryOperator:
                         accepts_loss=True,
                         current_frame=frame,
                         retiring_nodes=self._list_retiring_nodes(sector),
+                        absent_nodes=tuple(self._absent_ids),
                     )
                     for sector in self._sectors
                 }
@@ -200,6 +203,8 @@ class HistoryOperator:
             for sector in self._sectors:
                 replicas = statuses[sector.id]
                 remedy = self._describe_retiring_nodes(sector, replicas.values())
+                if self._absent_ids:
+                    remedy += _describe_clock_offset(replicas.values(), frame)
                 for pending in _list_unready_replicas({sector.id: replicas}):
                     yield pending + remedy
                 # A replica counts a missing frame as uncertain only once its peers report the same.
@@ -343,8 +348,8 @@ def _report_file_errors() -> Iterator[None]:
 
 def validate_histories(
     sectors: Sequence[Sector], statuses: Mapping[Node, NodeStatus], allows_empty: bool
-) -> None:
-    """Raise ClusterError if statuses show that restore_sectors would be refused."""
+) -> list[int]:
+    """Return the IDs of the empty sectors. Raise ClusterError if a restore must be refused."""
     histories: dict[int, dict[str, str]] = {}
     for node, status in statuses.items():
         for item in status.sectors:
@@ -359,7 +364,7 @@ def validate_histories(
             for node, history_id in held.items()
             if history_id and (node.id in sector.node_ids or not is_held_by_member)
         }
-    _require_one_history(histories, allows_empty)
+    return _require_one_history(histories, allows_empty)
 
 
 def _find_history(status: NodeStatus, sector: int) -> str | None:
@@ -379,6 +384,13 @@ def _require_one_history(histories: Mapping[int, dict[str, str]], allows_empty: 
             "declare all their results lost"
         )
     return empty_ids
+
+
+def _describe_clock_offset(replicas: Iterable[ReplicaStatus], frame: int) -> str:
+    offset_s = max(abs(item.current_frame - frame) for item in replicas) / FRAMES_PER_SECOND
+    if offset_s <= _MAX_CLOCK_OFFSET_S:
+        return ""
+    return f"; its clock and this machine's are {offset_s:g} s apart, so correct the wrong one"
 
 
 def _list_empty_sectors(statuses: _Statuses) -> list[int]:

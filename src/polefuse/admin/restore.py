@@ -84,7 +84,15 @@ class SiteRestore:
         self._absent_ids = {connection.site.get_node(name).id for name in absent_names}
         self._statuses = self._wait_for_nodes()
         self._generations = self._validate_volumes()
-        validate_histories(connection.site.sectors, self._statuses, allows_empty)
+        sectors = connection.site.sectors
+        empty_ids = validate_histories(sectors, self._statuses, allows_empty)
+        for sector in (item for item in sectors if item.id in empty_ids):
+            if absent_ids := self._absent_ids.intersection(sector.node_ids):
+                raise ClusterError(
+                    f"sector {sector.name} has no copy, and starts anew only with all members; "
+                    f"start node {connection.site.get_node(min(absent_ids)).name}, if necessary "
+                    "with an empty data directory. Nothing was changed"
+                )
 
     def describe_credentials(self) -> Iterator[str]:
         """Yield the lines that list what stays valid unless the credentials are replaced."""

@@ -105,6 +105,7 @@ class _SectorImporter:
             # Files of storage format 1 name no location.
             if replica.location and replica.location[:2] != (site.compute_identity(), sector):
                 raise InputError(f"{replica.path} is misplaced: it holds {replica.location}")
+        self._source.add_proven_results()
         if not self._target.epochs or self._target.vote_log.has_lost_batches:
             raise InputError(
                 f"{self._target.path} is empty or damaged; start the node, and wait until "

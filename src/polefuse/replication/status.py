@@ -161,8 +161,9 @@ class StatusBuilder:
         awaited_nodes = sorted({*silent_nodes} - {*self._membership.destroyed_nodes})
         if has_confirmed_peer and awaited_nodes and not self._losses.is_confirmed:
             return (
-                f"the data directory is a copy or was empty; start nodes {awaited_nodes}, or "
-                "replace them with `polefuse site replace-node --destroyed`"
+                f"the data directory is a copy or was empty; start nodes {awaited_nodes}, leave "
+                "them out with `polefuse site restore --without`, or replace them with `polefuse "
+                "site replace-node --destroyed`"
             )
         if not self._losses.is_confirmed:
             return (
