@@ -97,3 +97,19 @@ are likely to leave time for a fourth replica.
 - Detection takes 300 to 700 ms, in which standbys add takeovers. Measuring the wait of each peer message would be faster.
 - A range at the owner's ballot would halve the cost and the latency of a round. Its ballot must rank below the owner's for single frames.
 - The register schedules report no work to `WorkerLoad`, so their saturated group never suspends. With a forced suspension, a change of members ends.
+
+## K4, fixed by a circuit breaker
+
+The change needed an owner, and the collapse left none. A member now suspends its takeovers after eight rounds without a live decision, and the member of top priority then seals a frame,
+whose `outage` value carries the epoch. No vote rule changes, and nothing is decided ahead of capture. Late outcomes in an overload stay open.
+
+| Step | Changes that ended | Frames delivered in 5 s, of 50 |
+|---|---|---|
+| None | 0 of 3 | 0 to 1 |
+| Suspend all members for 4 s after 16 rounds; seal without an owner | 6 of 8, and no replica retired | 0 to 4 |
+| After 8 rounds; the others wait 12 s; two fills at once while suspended | 5 of 6 | about 10 |
+| No new seal while one is open | 12 of 12, but 2 collapsed again by 16 fills at once | about 10 |
+| Two fills at once for 4 s after a suspension too | 16 of 16 | about 13 |
+| Suspend only if heartbeats wait in queues, or soon after a suspension (chosen) | 16 of 16 | about 13 |
+
+The last step keeps stalled disks, which also make rounds fail, from prolonging an outage. Requiring a queue every time was worse, because a resumption starts with drained queues.

@@ -19,7 +19,7 @@ from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
 from polefuse.simulation.schedules.trace import OUTAGE_OUTCOME, get_capture_ns, get_frame
 from tests.support.replication.recovery import read_frame
-from tests.support.replication.scripted_schedules import build_fault
+from tests.support.replication.scripted_schedules import build_change, build_fault
 
 
 def run_with_input_costs(cost_ms_by_end_s, faults=(), seed=1):
@@ -49,6 +49,28 @@ def test_group_recovers_from_overload_while_still_under_load():
         assert (
             count_late_frames(run_with_input_costs({3: 0, 13: 15, 40: 2}, seed=seed), 25, 39) == 0
         )
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_saturated_group_completes_a_change_of_members(seed):
+    cluster = Cluster(Schedule(seed, (), (build_change(15, (3, 1, 2)),), is_single_fault=False))
+    environment, trace = cluster.environment, cluster.environment.trace
+    environment.run_until(3 * SECOND_NS)
+    trace.schedule = replace(trace.schedule, input_cost_ns=7 * MILLISECOND_NS)
+    environment.run_until(75 * SECOND_NS)
+    assert trace.deliveries[-1].time_ns > 70 * SECOND_NS
+    assert {node: item.get_status().members for node, item in cluster.processes.items()} == (
+        dict.fromkeys((1, 2, 3), (3, 1, 2))
+    )
+    trace.schedule = replace(trace.schedule, input_cost_ns=1000)  # 0 would reorder the queue
+    environment.run_until(90 * SECOND_NS)
+    assert count_late_frames(trace, 82, 89) == 0
+    assert find_violations(cluster.run_schedule()) == {}
+
+
+def test_stalled_disks_suspend_no_takeover():
+    faults = [build_fault(3, 4, FaultKind.STALL_DISK, node, 5 * SECOND_NS) for node in (0, 1)]
+    assert count_late_frames(run_with_input_costs({12: 0}, tuple(faults)), 9, 11) == 0
 
 
 def test_owner_that_dies_in_a_congested_group_is_taken_over():

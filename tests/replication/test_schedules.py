@@ -39,6 +39,7 @@ def test_random_schedules_keep_the_promises(first_seed):
             pytest.param(seed, id=f"an epoch is learned late: {seed}")
             for seed in (27100444, 27100213, 27100877, 5550720, 27102292)
         ),
+        pytest.param(42001570, id="only the own votes of two proposers outlive a lost disk"),
         pytest.param(9121123, id="corrupt frame has expired only on the peers"),
         *(
             pytest.param(seed, id=f"only the voters learn a frame before a new member owns: {seed}")

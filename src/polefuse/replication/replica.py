@@ -35,6 +35,7 @@ from polefuse.replication.limits import (
     NEVER_NS,
     STARTUP_HEARTBEAT_INTERVAL_NS,
 )
+from polefuse.replication.load.circuit_breaker import CircuitBreaker
 from polefuse.replication.load.overloads import OverloadRecord
 from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.membership.epoch_log import EpochLog
@@ -111,6 +112,17 @@ class Replica:
         self._history = HistoryWriter(
             timeline, membership, outbox, fence, writer, learner, acceptor
         )
+        self._reconfigurer = reconfigurer = Reconfigurer(
+            timeline,
+            membership,
+            outbox,
+            fence,
+            learner,
+            stream,
+            epoch_log,
+            losses,
+            site_first_frame,
+        )
         self._proposer = proposer = Proposer(
             timeline,
             membership,
@@ -123,23 +135,14 @@ class Replica:
             self._learn_span,
             acceptor.find_voters,
             acceptor.list_seals,
+            reconfigurer.get_next_epoch,
         )
         self._timing = timing = FrameTiming(membership, worker_load)
         self._outages = OutageFiller(timeline, membership, learner, proposer)
         self._ownership = ownership = Ownership(timeline, membership, outbox, timing, worker_load)
+        self._breaker = breaker = CircuitBreaker(timeline, membership, timing)
         self._takeovers = TakeoverScheduler(
-            timeline, membership, outbox, learner, stream, epoch_log, proposer, timing
-        )
-        self._reconfigurer = reconfigurer = Reconfigurer(
-            timeline,
-            membership,
-            outbox,
-            fence,
-            learner,
-            stream,
-            epoch_log,
-            losses,
-            site_first_frame,
+            timeline, membership, outbox, learner, stream, epoch_log, proposer, timing, breaker
         )
         self._heartbeats = Heartbeats(
             timeline,
@@ -490,12 +493,23 @@ class Replica:
         self._overloads.update_state()
         self._takeovers.discard_past_frames()
         self._takeovers.reset_deadline()
+        if self._breaker.is_suspended:
+            self._seal_without_owner()
         if self._timeline.clock.is_synchronized and not learner.is_backlogged:
-            self._outages.fill_outages(self._acceptor.get_sealed_frame())
+            self._outages.fill_outages(
+                self._acceptor.get_sealed_frame(), self._breaker.is_recovering
+            )
             self._segments.request_segment()
             self._copier.resume_copy()
             self._scrubber.scrub_batch()
         self._heartbeats.send_heartbeats()
+
+    def _seal_without_owner(self) -> None:
+        """No frame has an owner, so the member that fills the missed ones must make a change."""
+        frame = self._timeline.get_current_frame()
+        is_idle = not (self._proposer.rounds or self._acceptor.list_seals())
+        if is_idle and self._membership.has_top_priority(frame):
+            self._reconfigurer.request_seal(frame)
 
     def _write_checkpoint(self) -> None:
         records = build_checkpoint(self._epoch_log, self._acceptor, self._learner, self._losses)

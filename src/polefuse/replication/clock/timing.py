@@ -37,7 +37,7 @@ class FrameTiming:
         self.round_trips_ns: dict[int, int] = {}
         self.nearest_round_trip_ns = self.farthest_round_trip_ns = 0
         self._membership, self._load = membership, load
-        self._queue_ns = 0  # that the newest heartbeats of all peers spent in queues
+        self.queue_ns = 0  # that the newest heartbeats of all peers spent in queues
         self._circuit_ns = 0  # the one-way delays of all three links
         self._transit_ns = 0  # from a close until the third member learns its takeover
         self._median_ns = self._high_ns = _MIN_WORK_NS
@@ -84,7 +84,7 @@ class FrameTiming:
     @property
     def _backlog_ns(self) -> int:
         """The time that a request would wait, which also postpones it: it would only add load."""
-        return DEADLINE_NS if self.is_overloaded else self._queue_ns
+        return DEADLINE_NS if self.is_overloaded else self.queue_ns
 
     def add_duration(self, duration_ns: int) -> None:
         """Record the duration of a frame that its owner decided."""
@@ -105,7 +105,7 @@ class FrameTiming:
             node: min(peer.round_trip_ns, MAX_ROUND_TRIP_NS) for node, peer in peers.items()
         }
         queue_ns = min([peer.queue_ns for peer in peers.values()], default=0)
-        self._queue_ns = queue_ns if queue_ns > _MARGIN_NS else 0
+        self.queue_ns = queue_ns if queue_ns > _MARGIN_NS else 0
         links_ns = [*self.round_trips_ns.values()]
         self.nearest_round_trip_ns = min(links_ns, default=0)
         self.farthest_round_trip_ns = max(links_ns, default=0)

@@ -14,6 +14,7 @@ from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.values import LOST_OUTCOME, Span, Value
 
 _MAX_ROUND_COUNT: Final = 16
+_CONGESTED_ROUND_COUNT: Final = 2  # in progress at once
 
 
 class OutageFiller:
@@ -32,7 +33,7 @@ class OutageFiller:
         """Give a peer's round for past frames the time to finish."""
         self._progress_ns = self._timeline.now.monotonic_ns
 
-    def fill_outages(self, sealed_frame: int | None) -> None:
+    def fill_outages(self, sealed_frame: int | None, is_congested: bool) -> None:
         """Start rounds for the past frames that no reachable replica knows."""
         membership, proposer = self._membership, self._proposer
         undecided, now_ns = self._learner.find_undecided_frames(), self._timeline.now.monotonic_ns
@@ -55,7 +56,12 @@ class OutageFiller:
             for start, stop in self._split_ranges(undecided, sealed_frame)
             if proposer.has_quorum(start) and membership.reaches_later_epochs(start)
         )
-        for start, stop in itertools.islice(ranges, _MAX_ROUND_COUNT):
+        round_count = (
+            max(_CONGESTED_ROUND_COUNT - len(proposer.rounds), 0)
+            if is_congested
+            else _MAX_ROUND_COUNT
+        )
+        for start, stop in itertools.islice(ranges, round_count):
             epoch = membership.epochs.get_epoch(start)
             nodes = list(filter(membership.is_reachable, membership.epochs.get_members(start)))
             if (

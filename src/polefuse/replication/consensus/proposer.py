@@ -81,6 +81,7 @@ class Proposer:
         learn_span: Callable[[Span], None],
         find_voters: Callable[[Epoch], Voters],
         list_seals: Callable[[], list[SealRecord]],
+        get_next_epoch: Callable[[int], Epoch | None],
     ) -> None:
         self.proposals: dict[int, Value] = {}
         self.rounds: dict[int, _Round] = {}  # by start
@@ -95,6 +96,7 @@ class Proposer:
         self._learn_span = learn_span
         self._find_epoch_voters = find_voters
         self._list_seals = list_seals
+        self._get_next_epoch = get_next_epoch
         self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *membership.identity)
         self._ballot_number = OWNER_BALLOT_NUMBER
         self._previous_round: _Round | None = None  # the latest that decided a value
@@ -351,6 +353,7 @@ class Proposer:
             value = Value(
                 self._overloads.choose_abstain(start, stop, round_.epoch),
                 next_owner=self._membership.identity,  # for a return to one-phase commits
+                next_epoch=self._get_next_epoch(start),
                 revision=round_.epoch.configuration.revision,
             )
         return self._update_proposal(start, value)

@@ -27,6 +27,7 @@ from polefuse.replication.limits import (
     NEVER_NS,
     STARTUP_HEARTBEAT_INTERVAL_NS,
 )
+from polefuse.replication.load.circuit_breaker import CircuitBreaker
 from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Accept, DecisionRequest, Prepare, Promise
@@ -69,6 +70,7 @@ class TakeoverScheduler:
         epoch_log: EpochLog,
         proposer: Proposer,
         timing: FrameTiming,
+        breaker: CircuitBreaker,
     ) -> None:
         self.deadline_ns = 0
         self._timeline = timeline
@@ -79,6 +81,7 @@ class TakeoverScheduler:
         self._epoch_log = epoch_log
         self._proposer = proposer
         self._timing = timing
+        self._breaker = breaker
         self._frames: dict[int, _OpenFrame] = {}
         self._owner_decision = 0, 0  # the latest frame that its owner decided, and when
         self._sweep_frame = 0  # during an overload, the frames up to it are taken over together
@@ -130,6 +133,8 @@ class TakeoverScheduler:
     def observe_decision(self, span: Span) -> None:
         """Measure the duration of a frame that was just learned, or suspect its owner."""
         state, self.deadline_ns = self._frames.pop(span.start, None), 0
+        if span.start >= self._timeline.get_first_live_frame():
+            self._breaker.record_live_decision()
         if state is None or not state.receivers:
             return
         now_ns = self._timeline.now.monotonic_ns
@@ -186,6 +191,8 @@ class TakeoverScheduler:
         members = epoch.configuration.members if epoch else ()
         if epoch is None or self._membership.node not in members or frame in self._learner.known:
             return NEVER_NS
+        if frame < self._breaker.resume_frame:
+            return NEVER_NS
         state = self._get_state(frame)
         if now_ns < state.hold_ns:
             return state.hold_ns
@@ -217,6 +224,7 @@ class TakeoverScheduler:
         state.prepare = prepare if skipped_nodes else None
         state.hold_ns = now_ns + (self._timing.timeout_ns << state.attempt_count)
         state.attempt_count += 1
+        self._breaker.record_round(frame)
         return NEVER_NS
 
     def _compute_last_turn_ns(self, frame: int, state: _OpenFrame, members: tuple[int, ...]) -> int:

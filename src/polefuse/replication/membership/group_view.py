@@ -115,6 +115,10 @@ class Membership:
             return node == self.node
         return self._timeline.now.monotonic_ns - peer.received_ns < PEER_TIMEOUT_NS
 
+    def has_top_priority(self, frame: int) -> bool:
+        """Return whether this replica is the first reachable member of frame."""
+        return next(filter(self.is_reachable, self.epochs.get_members(frame)), None) == self.node
+
     def list_reachable_peers(self) -> list[int]:
         """Return the reachable peers, including joining and removed ones."""
         oldest_ns = self._timeline.now.monotonic_ns - PEER_TIMEOUT_NS

@@ -136,7 +136,8 @@ def check_read_statuses(trace: Trace) -> Iterator[str]:
 def check_lost_frames(trace: Trace) -> Iterator[str]:
     """A frame reads as lost only after a restore or with under two witnesses.
 
-    A delivered result does so only if all that remains of it is one disk's newest vote.
+    A delivered result does so only if all that remains of it is one disk's newest vote, or
+    proposers' votes on their own rounds.
     """
     first_deliveries = index_first_deliveries(trace)
     for reread in trace.rereads:
@@ -148,7 +149,8 @@ def check_lost_frames(trace: Trace) -> Iterator[str]:
         elif (delivery := first_deliveries.get(frame)) and delivery.decision.author:
             losses = [loss for loss in trace.data_losses if loss.time_ns <= time_ns]
             nodes = list_intact_voters(trace, delivery, losses)
-            if len(nodes) > 1 or (nodes and _has_saved_decision(trace, losses, nodes[0], frame)):
+            is_proven = len(nodes) > 1 and {*nodes} - trace.proposers[delivery.decision.outcome]
+            if is_proven or any(_has_saved_decision(trace, losses, node, frame) for node in nodes):
                 yield f"the disks of nodes {nodes} prove the result of {reread}"
 
 

@@ -72,6 +72,8 @@ class Trace:
     data_losses: list[DataLoss] = field(default_factory=list)
     proposed_frames: dict[bytes, int] = field(default_factory=dict)  # by outcome
     sync_times_ns: dict[bytes, dict[int, int]] = field(default_factory=lambda: defaultdict(dict))
+    # By outcome, the nodes that have asked a peer to accept it.
+    proposers: dict[bytes, set[int]] = field(default_factory=lambda: defaultdict(set))
     final_statuses: dict[int, ReplicaStatus] = field(default_factory=dict)
     converged_ns: int | None = None
     restored_ns: int | None = None  # when an administrator first accepted the loss of frames
