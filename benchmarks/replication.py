@@ -28,12 +28,12 @@ from polefuse.storage.requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.storage.values import Configuration, Epoch, HistoryEntry, Owner
+from polefuse.storage.values import Epoch, EpochSettings, HistoryEntry, Owner
 
 RESULTS_PER_FRAME = 25
 RESULT_BYTES = 470
 PLAN_BYTES = 8000
-CONFIGURATION = Configuration(1, (0, 1, 2), 250_000, 10**9, b"outage")
+CONFIGURATION = EpochSettings(1, (0, 1, 2), 250_000, 10**9, b"outage")
 
 application = typer.Typer(add_completion=False)
 

@@ -87,8 +87,8 @@ _EXHAUSTIVE_CHECKS = [
     Check("settings", "late_epoch", _LATE_EPOCH),
     Check("settings", "repeated_epoch", _REPEATED_EPOCH),
     Check("handoff", "restore", ""),
-    Check("founding", "two_revisions", ""),
-    Check("founding", "two_new_members", "TWO_NEW_MEMBERS"),
+    Check("bootstrap", "two_revisions", ""),
+    Check("bootstrap", "two_new_members", "TWO_NEW_MEMBERS"),
     Check("clocks", "one_wrong_clock", ""),
     Check("clocks", "running_group", "RUNNING_GROUP"),
 ]
@@ -142,12 +142,12 @@ _REMOVAL_CHECKS = [
     ),
     *_remove_each("register", f"{_BIT_ROT} LOSSES=1", "no_new_result", "damaged_adopts_only"),
     *_remove_each(
-        "founding",
+        "bootstrap",
         "",
         "one_epoch",
-        "unanimous_first_decision vote_pins_founding fence_pins_founding first_value_same_epochs",
+        "unanimous_first_decision vote_pins_bootstrap fence_pins_bootstrap first_value_same_epochs",
     ),
-    *_remove_each("founding", "TWO_NEW_MEMBERS", "one_epoch", "declared_founding"),
+    *_remove_each("bootstrap", "TWO_NEW_MEMBERS", "one_epoch", "declared_bootstrap"),
     *_remove_each("register", f"{_TWO_FRAMES} LOSSES=1", "one_result", "range_weight"),
     *_remove_each(
         "register",
@@ -166,7 +166,7 @@ _REMOVAL_CHECKS = [
     ),
     *_remove_each("epochs", f"{_NEW_FRAME} RESTARTS=1", "one_epoch", "durable_seal"),
     *_remove_each(
-        "epochs", _TWO_SEALS, "one_epoch", "single_seal seal_in_newest_epoch unanimous_founding"
+        "epochs", _TWO_SEALS, "one_epoch", "single_seal seal_in_newest_epoch unanimous_bootstrap"
     ),
     *_remove_each("epochs", f"{_PLAN_FRAME} RESTARTS=0", "grant_budget", "gate_on_planned_frame"),
     *_remove_each(
@@ -245,7 +245,7 @@ _GOAL_CHECKS = [
     *_reach_each("epochs", f"{_JOINT}1 RESTARTS=0", "joint_decision"),
     *_reach_each("epochs", _TWO_DESTROYED, "lone_survivor_decision"),
     *_reach_each("seals", "FRAMES=4", "hidden_epoch"),
-    *_reach_each("founding", "", "old_founding_wins new_founding_wins"),
+    *_reach_each("bootstrap", "", "old_bootstrap_wins new_bootstrap_wins"),
     *_reach_each("losses", _RETURNING_DISKS, "decision_by_replacements decision_after_return"),
     *_reach_each("losses", _RESTORE, "restored_value lost_value"),
     *_reach_each("witnesses", _ROLLBACKS, "lost_after_rollback value_of_one_disk"),

@@ -40,7 +40,7 @@ mtype = { /* safeguards */
     seal, unanimous_seal, durable_seal, single_seal, seal_in_newest_epoch, no_seal_after_vote,
     epoch_match, conclusive_report, fence_covers_old_epochs, epochs_before_values,
     gate_on_planned_frame, implicit_vote_if_destroyed, retire_after_handoff,
-    durable_manifest, unanimous_founding, successor_votes, joint_quorum, second_destruction_bound
+    durable_manifest, unanimous_bootstrap, successor_votes, joint_quorum, second_destruction_bound
 };
 mtype = { /* goals */
     decision_by_new_member, decision_after_failed_change, implicit_vote_decision,
@@ -320,10 +320,10 @@ proctype member(byte node) provided (IS_SEARCHED) {
         erase_disk()
     )
     :: STEP(
-        /* Reconfigurer.found_sector, with the new members as the target */
+        /* Reconfigurer.bootstrap_sector, with the new members as the target */
         node != C && IS_EMPTY(node)
-        && IS_EMPTY(A) + IS_EMPTY(B) + IS_EMPTY(D) >= (HAS(unanimous_founding) -> 3 : 2) ->
-        printf("%c founds the sector again\n", NAME(node));
+        && IS_EMPTY(A) + IS_EMPTY(B) + IS_EMPTY(D) >= (HAS(unanimous_bootstrap) -> 3 : 2) ->
+        printf("%c bootstraps the sector again\n", NAME(node));
         CHECK(one_epoch, false)
     )
     od

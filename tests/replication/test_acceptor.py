@@ -143,7 +143,7 @@ def test_plan_without_a_known_epoch_keeps_its_settings_and_pauses_the_votes(grou
     assert group.request_vote(FRAME + EPOCH_HORIZON_FRAMES + 1, revision=2) == UNFENCED_WEIGHT
 
 
-def test_first_value_is_not_learned_from_another_founding_epoch(group):
+def test_first_value_is_not_learned_from_another_first_epoch(group):
     spans = [Span(FRAME, FRAME + 1, Value(b"x"))]
     group.send_message(1, messages.Decided(1, group.summary.epoch_checksum + 1, spans))
     assert group.decisions == []
@@ -203,7 +203,7 @@ def test_target_needs_three_distinct_members():
         ScriptedGroup(replace(CONFIGURATION, members=(0, 1, 1)))
 
 
-def test_restart_does_not_restore_a_dropped_founding_epoch():
+def test_restart_does_not_restore_a_dropped_first_epoch():
     now, kept_epoch = Instant(0, 0), Epoch(0, CONFIGURATION)
     records = [
         EpochsRecord([Epoch(0, replace(CONFIGURATION, revision=3))]),
@@ -215,11 +215,11 @@ def test_restart_does_not_restore_a_dropped_founding_epoch():
 
 
 @pytest.mark.parametrize(
-    ("empty_nodes", "nodes_with_data", "is_founded"),
+    ("empty_nodes", "nodes_with_data", "is_started"),
     [((1, 2), (), True), ((1,), (), False), ((1, 3), (), False), ((1, 2), (3,), False)],
 )
-def test_founding_takes_three_empty_founders_and_no_node_with_data(
-    empty_nodes, nodes_with_data, is_founded
+def test_bootstrap_takes_three_empty_members_and_no_node_with_data(
+    empty_nodes, nodes_with_data, is_started
 ):
     group = ScriptedGroup()
     group.replica = Replica(IDENTITY, 0, 0, CONFIGURATION, group.now)
@@ -230,7 +230,7 @@ def test_founding_takes_three_empty_founders_and_no_node_with_data(
         group.send_heartbeat(node)
     for node in empty_nodes:
         group.send_heartbeat(node, epoch_checksum=0)
-    assert (group.replica.get_epoch(0) is not None) == is_founded
+    assert (group.replica.get_epoch(0) is not None) == is_started
 
 
 @pytest.mark.parametrize(("frame", "is_witness"), [(FRAME + 1, False), (FRAME + 2, True)])

@@ -33,7 +33,7 @@ def test_random_schedules_keep_the_promises(first_seed):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(9107800, id="standby founds just before a capture"),
+        pytest.param(9107800, id="standby bootstraps just before a capture"),
         pytest.param(50014093, id="a vote file and the identity file have corrupt headers"),
         *(
             pytest.param(seed, id=f"an epoch is learned late: {seed}")

@@ -68,9 +68,9 @@ def test_trust_in_local_files_on_an_old_or_sealed_report_is_found(monkeypatch):
     assert play_lost_vote_log(failing_s[0]) == {}
 
 
-def test_founding_by_one_replica_is_found(monkeypatch):
+def test_bootstrap_by_one_replica_is_found(monkeypatch):
     assert play_second_permit() == {}
-    condition = "not is_founded and agreeing_nodes.issuperset(self._membership.target.members)"
-    fault = PlantedFault(Reconfigurer.found_sector, condition, "True", "check_convergence")
+    condition = "not is_started and agreeing_nodes.issuperset(self._membership.target.members)"
+    fault = PlantedFault(Reconfigurer.bootstrap_sector, condition, "True", "check_convergence")
     fault.apply(monkeypatch)
     assert fault.checker in play_second_permit()

@@ -29,7 +29,7 @@ from polefuse.storage.requests import (
     WriteVotes,
 )
 from polefuse.storage.segment_staging import read_batch, stage_segment
-from polefuse.storage.values import Configuration, Epoch, HistoryEntry
+from polefuse.storage.values import Epoch, EpochSettings, HistoryEntry
 from tests.support.replication.scripted_schedules import build_fault
 from tests.support.replication.segment_copy import START, STOP, build_entries, corrupt_frame
 
@@ -97,7 +97,7 @@ class RebuildCluster(Cluster):
                 ]
 
         monkeypatch.setattr("polefuse.simulation.schedules.node.Storage", FetchingStorage)
-        site = Configuration(1, INITIAL_MEMBERS, 1, schedule.retention_frames, OUTAGE_OUTCOME)
+        site = EpochSettings(1, INITIAL_MEMBERS, 1, schedule.retention_frames, OUTAGE_OUTCOME)
         records = [
             EpochsRecord([Epoch(entries[0].start, site, HISTORY_ID)]),
             ManifestRecord([entries[0].start, STOP], 0),

@@ -14,7 +14,7 @@ from polefuse.simulation.schedules.checkers import (
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind
 from polefuse.simulation.schedules.trace import FIRST_FRAME, get_frame
-from polefuse.storage.values import Configuration, Epoch
+from polefuse.storage.values import Epoch, EpochSettings
 from tests.support.replication.clock_steps import build_restart
 from tests.support.replication.recovery import build_cluster, get_status_at, read_frame, run_cluster
 from tests.support.replication.scripted_schedules import FORGOTTEN_EPOCH, build_change, build_fault
@@ -38,7 +38,7 @@ def is_serving(cluster, time_s):
 def build_epochs(*first_frames, expiry_frame=0):
     epochs = EpochList()
     epochs.merge_epochs(
-        Epoch(frame, Configuration(frame, (0, 1, 2), 1, 1, b""), expiry_frame=expiry_frame)
+        Epoch(frame, EpochSettings(frame, (0, 1, 2), 1, 1, b""), expiry_frame=expiry_frame)
         for frame in first_frames
     )
     return epochs

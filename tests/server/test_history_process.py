@@ -38,7 +38,7 @@ from polefuse.storage.requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.storage.values import Configuration, Epoch, HistoryEntry
+from polefuse.storage.values import Epoch, EpochSettings, HistoryEntry
 from tests.support.process_cluster import Cluster, wait_until
 from tests.support.replication.segment_copy import START, build_entries, corrupt_frame
 from tests.support.sites import build_nodes, build_test_site
@@ -150,7 +150,7 @@ def test_segment_of_storage_format_1_is_scrubbed_and_copied_unchanged(tmp_path):
     data_path = transfer.source.path / f"history-{START:014d}.data"
     data_path.write_bytes(data)
     data_path.with_suffix(".index").write_bytes(index)
-    records = [EpochsRecord([Epoch(START, Configuration(1, (0, 1, 2), 1, 1, b""))])]
+    records = [EpochsRecord([Epoch(START, EpochSettings(1, (0, 1, 2), 1, 1, b""))])]
     open_storage(transfer.source, WriteVotes(records, True))
     (transfer.source.path / "identity").unlink()  # as before the first start of this release
     open_storage(transfer.source, LoadVotes(), WriteVotes(records, True))
@@ -212,7 +212,7 @@ def test_source_pauses_while_the_link_has_a_queue(
         if threading.current_thread() is not receiver:
             pauses_s.append(duration_s)
 
-    epochs = EpochsRecord([Epoch(START, Configuration(1, (0, 1, 2), 1, 1, b""), 7)])
+    epochs = EpochsRecord([Epoch(START, EpochSettings(1, (0, 1, 2), 1, 1, b""), 7)])
     open_storage(transfer.source, WriteVotes([epochs], True), WriteHistory(ENTRIES))
     monkeypatch.setattr(HistoryConnection, "measure_queueing_delay_s", lambda _: queueing_s)
     monkeypatch.setattr(Pacer, "charge_bytes", lambda *_: 0)

@@ -20,7 +20,7 @@ QUICK_IDENTIFIERS = [
     "register/without_sync_before_reply",
     "register/without_grant_decided_only",
     "register/without_commit_ballot",
-    "founding/reach_old_founding_wins",
+    "bootstrap/reach_old_bootstrap_wins",
     "epochs/two_seals",
     "epochs/reach_implicit_vote_decision",
     "epochs/without_seal",

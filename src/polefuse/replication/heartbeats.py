@@ -75,7 +75,7 @@ class Heartbeats:
         summary, echo = message.summary, message.echo
         is_fresh = self._membership.peers[node].is_fresh
         if not self._membership.epochs.items:
-            self._reconfigurer.found_sector()
+            self._reconfigurer.bootstrap_sector()
         elif summary.epoch_checksum != self._membership.epochs.checksum:
             self._reconfigurer.send_epochs(node)
         if self._membership.epochs.items:  # Until then, node may hold another history.
@@ -88,8 +88,8 @@ class Heartbeats:
             self._fence.update_witness_frame()
             if step_ns := self._timeline.clock.take_forward_step_ns():
                 self._retention.record_clock_step(step_ns)
-            # The first decision takes three fenced votes, so all three disks hold the founding
-            # epoch, and the sector cannot be founded again.
+            # The first decision takes three fenced votes, so all three disks hold the bootstrap
+            # epoch, and the sector cannot be bootstrapped again.
             if summary.known_bounds or self._learner.known.bounds:
                 if summary.losses.is_confirmed and self._membership.is_current_member(
                     node, summary

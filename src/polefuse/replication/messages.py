@@ -103,7 +103,7 @@ class Sealed(_Message, frozen=True, tag=9):
 
 
 class Epochs(_Message, frozen=True, tag=15):
-    """All epochs that the sender knows. The flags settle a conflict between founding epochs."""
+    """All epochs that the sender knows. The flags settle a conflict between first epochs."""
 
     epochs: list[Epoch]
     is_pinned: bool = False

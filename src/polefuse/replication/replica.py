@@ -61,8 +61,8 @@ from polefuse.storage.values import (
     LOST_OUTCOME,
     NO_HISTORY,
     Ballot,
-    Configuration,
     Epoch,
+    EpochSettings,
     Owner,
     Span,
     Value,
@@ -83,11 +83,11 @@ class Replica:
         identity: Owner,
         phase_ns: int,
         site_first_frame: int,
-        target: Configuration,
+        target: EpochSettings,
         now: Instant,
         worker_load: WorkerLoad | None = None,
         convert_outage: Callable[[bytes], bytes] = bytes,
-        build_outage: Callable[[Configuration], bytes] = get_stored_outage,
+        build_outage: Callable[[EpochSettings], bytes] = get_stored_outage,
     ) -> None:
         self.identity = identity
         self._timeline = timeline = Timeline(phase_ns, now)
@@ -328,7 +328,7 @@ class Replica:
         self._reader.start_read(request_id, first_frame, frame_count)
         self._deadline_ns = min(self._deadline_ns, self._reader.deadline_ns)
 
-    def set_target(self, configuration: Configuration) -> None:
+    def set_target(self, configuration: EpochSettings) -> None:
         """Request an epoch with configuration. Two members must make the same request."""
         self._membership.set_target(configuration, self._site_first_frame)
         self._reconfigurer.observe_target()
@@ -386,7 +386,7 @@ class Replica:
         return frame in self._membership.epochs.stale_frames
 
     @property
-    def restored_target(self) -> Configuration | None:
+    def restored_target(self) -> EpochSettings | None:
         """The target with which a restore resumed service; it overrides earlier epochs."""
         return self._membership.epochs.restored_target
 

@@ -7,13 +7,13 @@ from typing import Final
 from polefuse.config.topology import Centre, CentrePeriod
 from polefuse.replication.limits import EPOCH_HORIZON_FRAMES
 from polefuse.sector.settings import decode_settings
-from polefuse.storage.values import Configuration, Epoch
+from polefuse.storage.values import Epoch, EpochSettings
 
 _CACHED_EPOCH_COUNT: Final = 256
 
 
 @functools.lru_cache(_CACHED_EPOCH_COUNT)
-def _list_centres(configuration: Configuration) -> dict[int, Centre]:
+def _list_centres(configuration: EpochSettings) -> dict[int, Centre]:
     settings = decode_settings(configuration)
     intersections = () if settings.is_empty else settings.sector.intersections
     return {item.id: Centre(item.latitude, item.longitude) for item in intersections}

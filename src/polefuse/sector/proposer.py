@@ -38,7 +38,7 @@ from polefuse.sector.shedding import (
     is_frame_served,
 )
 from polefuse.sector.status import SectorCounters
-from polefuse.storage.values import Configuration, Epoch, Owner
+from polefuse.storage.values import Epoch, EpochSettings, Owner
 from polefuse.wire.plan import Plan
 
 _CACHED_SETTINGS_COUNT: Final = 4
@@ -72,7 +72,7 @@ class FrameProposer:
         model_hash = bundles.list_hashes(settings)[0]
         self._settings = {settings.build_configuration(model_hash).payload: settings}
         self._pipeline_settings = self._target = self._early_target = settings
-        self._restored_target: Configuration | None = None
+        self._restored_target: EpochSettings | None = None
         self._restored_settings: SectorSettings | None = None  # decoded from _restored_target
         self.pipeline = self._create_pipeline(settings)
         self._earlier_refused_birth_count = 0

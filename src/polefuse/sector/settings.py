@@ -14,7 +14,7 @@ from polefuse.config.pole_file import ReplicaAddress, list_replica_addresses
 from polefuse.config.site import Sector, Site
 from polefuse.results.packing import pack_abstain, unpack_outcome
 from polefuse.results.tables import AbstainReason
-from polefuse.storage.values import Configuration, Epoch
+from polefuse.storage.values import Epoch, EpochSettings
 from polefuse.wire.hello import KEEPALIVE_STRIDE, compute_hello_bytes
 from polefuse.wire.sizes import compute_extra_header_bytes
 
@@ -129,9 +129,9 @@ class SectorSettings:
             model_hash, self.layout.phase_ns, ids[:0] if self.is_empty else ids, reason
         )
 
-    def build_configuration(self, model_hash: str) -> Configuration:
+    def build_configuration(self, model_hash: str) -> EpochSettings:
         """Return the configuration from whose payload decode_settings restores these settings."""
-        return Configuration(
+        return EpochSettings(
             revision=self.revision,
             members=self.members,
             budget_bytes=self.sector.budget_bytes,
@@ -163,13 +163,13 @@ def build_sector_settings(site: Site, sector: Sector) -> SectorSettings:
     )
 
 
-def decode_settings(configuration: Configuration) -> SectorSettings:
+def decode_settings(configuration: EpochSettings) -> SectorSettings:
     """Invert SectorSettings.build_configuration."""
     return msgspec.msgpack.decode(configuration.payload, type=SectorSettings)
 
 
 @functools.lru_cache
-def build_outage(configuration: Configuration) -> bytes:
+def build_outage(configuration: EpochSettings) -> bytes:
     """Return its outage outcome, without the row that version 0.2.0 gave an empty sector."""
     if not (configuration.payload and (settings := decode_settings(configuration)).is_empty):
         return configuration.outage_outcome

@@ -14,8 +14,8 @@ from polefuse.storage.values import (
     NO_FRAME,
     NO_HISTORY,
     Ballot,
-    Configuration,
     Epoch,
+    EpochSettings,
     HistoryEntry,
     Span,
 )
@@ -66,7 +66,7 @@ class EpochsRecord(_Record, frozen=True, tag=4):
     epochs: list[Epoch]
     paused_frame: int = NO_FRAME  # of the EpochList
     stale_bounds: list[int] = []  # of EpochList.stale_frames
-    restored_target: Configuration | None = None  # of the EpochList, while it is pending
+    restored_target: EpochSettings | None = None  # of the EpochList, while it is pending
 
 
 class ManifestRecord(_Record, frozen=True, tag=5):

@@ -30,7 +30,7 @@ NO_HISTORY: Final = -1
 LOST_OUTCOME: Final = b""
 
 
-class Configuration(msgspec.Struct, frozen=True, array_like=True):
+class EpochSettings(msgspec.Struct, frozen=True, array_like=True):
     """A sector's settings. Of two different configurations, the higher revision wins."""
 
     revision: int
@@ -46,7 +46,7 @@ class Epoch(msgspec.Struct, frozen=True, array_like=True):
     """A configuration that applies from first_frame until the next epoch."""
 
     first_frame: int
-    configuration: Configuration
+    configuration: EpochSettings
     history_id: int = 0  # set in the first epoch; 0 if that dates from storage format 1
     expiry_frame: int = 0  # All members have expired the frames before it, and drop their epochs.
 

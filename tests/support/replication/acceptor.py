@@ -9,16 +9,16 @@ from polefuse.replication.membership.epochs import EpochList
 from polefuse.replication.replica import Replica
 from polefuse.simulation.memory_disk import MemoryDisk
 from polefuse.storage.executor import Storage
-from polefuse.storage.values import Ballot, Configuration, Epoch, Owner, Span, Value
+from polefuse.storage.values import Ballot, Epoch, EpochSettings, Owner, Span, Value
 
 FRAME = 1000
 
 IDENTITY = Owner(0, 77)
-CONFIGURATION = Configuration(1, (1, 2, 0), 250_000, 10**6, b"outage")
+CONFIGURATION = EpochSettings(1, (1, 2, 0), 250_000, 10**6, b"outage")
 
 
 class ScriptedGroup:
-    """The time starts at the capture of FRAME. With another history_id, node 0 is no founder."""
+    """Time starts at the capture of FRAME. With another history_id, node 0 has joined later."""
 
     def __init__(self, target=CONFIGURATION, history_id=0):
         self.now_ns = FRAME * FRAME_PERIOD_NS

@@ -147,8 +147,8 @@ PLANTED_FAULTS = {
         "check_convergence",
         OUTAGE_OF_FORMER_MEMBERS,
     ),
-    "founding by later members": PlantedFault(
-        Reconfigurer.found_sector,
+    "bootstrap by later members": PlantedFault(
+        Reconfigurer.bootstrap_sector,
         "self._permitted_history_id == NO_HISTORY",
         "False",
         "check_agreement",

@@ -4,7 +4,7 @@ from polefuse.storage.executor import Storage
 from polefuse.storage.file_system import LocalFileSystem
 from polefuse.storage.replica_directory import ReplicaLocation
 from polefuse.storage.requests import EpochsRecord, LoadVotes, WriteHistory, WriteVotes
-from polefuse.storage.values import Configuration, Epoch, HistoryEntry
+from polefuse.storage.values import Epoch, EpochSettings, HistoryEntry
 
 LOCATION = ReplicaLocation(site=7, sector=1, node=2)
 HISTORY_ID = 99
@@ -23,7 +23,7 @@ def execute_requests(path, *requests, location=LOCATION, **options):
 
 
 def build_checkpoint(history_id=HISTORY_ID):
-    epoch = Epoch(0, Configuration(1, (0, 1, 2), 1, 1, b"outage"), history_id)
+    epoch = Epoch(0, EpochSettings(1, (0, 1, 2), 1, 1, b"outage"), history_id)
     return WriteVotes([EpochsRecord([epoch])], is_checkpoint=True)
 
 

@@ -87,7 +87,7 @@ class CommitReceiver:
     def _receive_span(self, span: Span, message: Accept | Decided) -> None:
         epochs = self._membership.epochs
         if message.epoch_checksum != epochs.checksum:
-            # The sender may hold another founding epoch.
+            # The sender may hold another first epoch.
             if not (epochs.items and self._learner.known.bounds):
                 return
             # A known frame never hides an unknown epoch.

@@ -124,7 +124,7 @@ class Proposer:
         for node in membership.list_reachable_peers():
             peer, summary = membership.peers[node], membership.peers[node].summary
             is_responsive = 2 * (peer.round_trip_ns + peer.queue_ns) < ROUND_TIMEOUT_NS
-            # A vote pins the founding epoch, so the first round waits for agreement on it.
+            # A vote pins the first epoch, so the first round waits for agreement on it.
             has_epochs = summary.epoch_checksum == membership.epochs.checksum
             if is_responsive and summary.group_ns and (has_epochs or summary.known_bounds):
                 fence_frames[node] = summary.fence_frame

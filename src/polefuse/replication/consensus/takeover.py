@@ -34,7 +34,7 @@ from polefuse.replication.messages import Accept, DecisionRequest, Prepare, Prom
 from polefuse.replication.outbox import Outbox
 from polefuse.storage.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner, Span
 
-# Members learn of a founding up to two heartbeats apart. The primary must choose the first frame,
+# Members learn of a bootstrap up to two heartbeats apart. The primary must choose the first frame,
 # since a standby's round would start too late.
 _STANDBY_JOIN_DELAY_NS: Final = 3 * STARTUP_HEARTBEAT_INTERVAL_NS
 # Whatever has been measured, a round starts at this age, while the frame is still live.

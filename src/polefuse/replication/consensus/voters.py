@@ -6,7 +6,7 @@ from typing import Final
 import msgspec
 
 from polefuse.constants import REPLICA_COUNT
-from polefuse.storage.values import Configuration, Epoch
+from polefuse.storage.values import Epoch, EpochSettings
 
 # Two unfenced votes are a quorum, and so are any three votes.
 UNFENCED_WEIGHT: Final = 3
@@ -50,7 +50,7 @@ class Voters(msgspec.Struct, frozen=True, gc=False):
 
 
 def find_voters(
-    epoch: Epoch, epochs: Sequence[Epoch], target: Configuration, sealed_members: Iterable[int]
+    epoch: Epoch, epochs: Sequence[Epoch], target: EpochSettings, sealed_members: Iterable[int]
 ) -> Voters:
     """Return the voters of epoch. sealed_members belong to epochs that may have been decided."""
     members = epoch.configuration.members

@@ -16,7 +16,7 @@ from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.recovery.fence import Fence
 from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.requests import EpochsRecord
-from polefuse.storage.values import Configuration, Epoch, Span
+from polefuse.storage.values import Epoch, EpochSettings, Span
 
 
 class EpochLog:
@@ -94,7 +94,7 @@ class EpochLog:
         for start, stop in FrameSet(bounds).list_ranges():
             self._epochs.stale_frames.add_range(max(start, self._learner.expiry_frame), stop)
 
-    def record_restore(self, target: Configuration) -> None:
+    def record_restore(self, target: EpochSettings) -> None:
         """Note that a restore resumes service with target."""
         if self._epochs.restored_target != target:
             self._epochs.restored_target = target

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import PLAN_SCOPE_FRAMES
 from polefuse.storage.frame_set import FrameSet
-from polefuse.storage.values import NO_FRAME, NO_HISTORY, Configuration, Epoch, Span
+from polefuse.storage.values import NO_FRAME, NO_HISTORY, Epoch, EpochSettings, Span
 
 # Older epochs drop their application payload, unless build_outage needs it.
 _PAYLOAD_EPOCH_COUNT: Final = 3
@@ -23,13 +23,13 @@ def compute_checksum(value: object) -> int:
     return zlib.crc32(msgspec.msgpack.encode(value)) + 1
 
 
-def get_stored_outage(configuration: Configuration) -> bytes:
+def get_stored_outage(configuration: EpochSettings) -> bytes:
     """Return the outage outcome of configuration as it was decided."""
     return configuration.outage_outcome
 
 
 class EpochList:
-    """items holds the founding epoch and the unexpired ones, ordered by first_frame.
+    """items holds the first epoch and the unexpired ones, ordered by first_frame.
 
     Attributes:
         build_outage: Returns a configuration's outage outcome by the rules of this release.
@@ -40,14 +40,14 @@ class EpochList:
         stale_frames: The frames that a quorum may have decided without knowing their epoch.
     """
 
-    def __init__(self, build_outage: Callable[[Configuration], bytes] = get_stored_outage) -> None:
+    def __init__(self, build_outage: Callable[[EpochSettings], bytes] = get_stored_outage) -> None:
         self.build_outage = build_outage
         self.items: list[Epoch] = []
         self.checksum = 0
         self.history_id = NO_HISTORY
         self.expiry_frame = 0
         self.paused_frame = NO_FRAME
-        self.restored_target: Configuration | None = None
+        self.restored_target: EpochSettings | None = None
         self.stale_frames = FrameSet()
         self._newest_first: list[Epoch] = []
         self._checksums = deque[int](maxlen=_CHECKSUM_COUNT)  # the latest values of checksum
@@ -102,7 +102,7 @@ class EpochList:
         extended.merge_epochs([*self.items, next_epoch])
         return extended.checksum == checksum
 
-    def find_pending_restore(self, known: FrameSet) -> Configuration | None:
+    def find_pending_restore(self, known: FrameSet) -> EpochSettings | None:
         """Return restored_target, unless known has all frames of the earlier revisions."""
         if (restored := self.restored_target) is not None:
             for epoch in self.items:
@@ -120,7 +120,7 @@ class EpochList:
             stop_frame = min(stop_frame, epoch.first_frame)
 
     def clear_epochs(self) -> None:
-        """Drop a founding epoch that has decided nothing."""
+        """Drop a first epoch that has decided nothing."""
         self.items, self.checksum, self._newest_first = [], 0, []
         self._checksums.clear()
         self.history_id = NO_HISTORY

@@ -12,7 +12,7 @@ from polefuse.replication.limits import NEVER_NS, PEER_TIMEOUT_NS, ROUND_TIMEOUT
 from polefuse.replication.membership.epochs import EpochList, compute_checksum
 from polefuse.replication.messages import Heartbeat, Summary
 from polefuse.storage.limits import MAX_FRAME
-from polefuse.storage.values import Configuration, Epoch, Owner
+from polefuse.storage.values import Epoch, EpochSettings, Owner
 
 _ROUND_TRIP_SAMPLE_COUNT: Final = 24
 _RECENT_SAMPLE_COUNT: Final = 6
@@ -39,7 +39,7 @@ class Membership:
     """What the roles of a replica read. Only the EpochLog may change epochs."""
 
     def __init__(
-        self, identity: Owner, target: Configuration, timeline: Timeline, epochs: EpochList
+        self, identity: Owner, target: EpochSettings, timeline: Timeline, epochs: EpochList
     ) -> None:
         self.identity = identity
         self.node = identity.node
@@ -197,7 +197,7 @@ class Membership:
 class MutableMembership(Membership):
     """The Replica's own reference, through which it records its inputs."""
 
-    def set_target(self, target: Configuration, site_first_frame: int) -> None:
+    def set_target(self, target: EpochSettings, site_first_frame: int) -> None:
         """Adopt the configuration of the site file."""
         if len(target.members) != REPLICA_COUNT or len(set(target.members)) != REPLICA_COUNT:
             raise ValueError(

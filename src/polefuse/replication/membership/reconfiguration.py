@@ -1,4 +1,4 @@
-"""Moves the group to its target configuration: founding, epoch changes and retirement."""
+"""Moves the group to its target configuration: bootstrap, epoch changes and retirement."""
 
 from polefuse.constants import FRAME_PERIOD_NS, REPLICA_COUNT
 from polefuse.replication.clock.timeline import Timeline
@@ -108,11 +108,12 @@ class Reconfigurer:
     def _learn_epochs(self, epochs: list[Epoch]) -> None:
         was_empty = not self._membership.epochs.items
         self._epoch_log.learn_epochs(epochs)
-        if was_empty and epochs and epochs[0].history_id == self._permitted_history_id:
+        is_permitted = epochs and epochs[0].history_id == self._permitted_history_id
+        if was_empty and is_permitted and not self._losses.has_accepted_losses:
             self._fence.witness_all_frames()
 
-    def found_sector(self) -> None:
-        """Found it if all three members are empty: two may be a lost disk and a new node."""
+    def bootstrap_sector(self) -> None:
+        """Bootstrap it if all three members are empty: two may be a lost disk and a new node."""
         # Empty disks do not prove that the sector has no history.
         if self._permitted_history_id == NO_HISTORY:
             return
@@ -122,37 +123,37 @@ class Reconfigurer:
             if summary.target_checksum == self.target_checksum
             and self._membership.peers[node].is_fresh
         }
-        is_founded = any(peer.summary.epoch_checksum for peer in self._membership.peers.values())
-        if not is_founded and agreeing_nodes.issuperset(self._membership.target.members):
+        is_started = any(peer.summary.epoch_checksum for peer in self._membership.peers.values())
+        if not is_started and agreeing_nodes.issuperset(self._membership.target.members):
             epoch = Epoch(self._first_frame, self._membership.target, self._permitted_history_id)
             self._learn_epochs([epoch])
 
-    def is_founding_pinned(self) -> bool:
+    def is_first_epoch_pinned(self) -> bool:
         """Return whether its epoch may have decided a frame."""
         return self._fence.highest_frame != NO_FRAME or self._fence.frame != MAX_FRAME
 
     def send_epochs(self, node: int) -> None:
         """Send the known epochs to node, which reported other ones."""
         has_decision = bool(self._learner.known.bounds)
-        message = Epochs(self._membership.epochs.items, self.is_founding_pinned(), has_decision)
+        message = Epochs(self._membership.epochs.items, self.is_first_epoch_pinned(), has_decision)
         self._outbox.send_message((node,), message)
 
     def receive_epochs(self, node: int, message: Epochs) -> None:
-        """Learn node's epochs. Two foundings exist if the site file changed during the first."""
+        """Learn node's epochs. Two bootstraps exist if the site file changed during the first."""
         own, other = self._membership.epochs.items, message.epochs
         if own and other and own[0].configuration.revision != other[0].configuration.revision:
-            if not self._yields_founding(node, message):
+            if not self._yields_first_epoch(node, message):
                 return
             self._epoch_log.discard_epochs()
         self._learn_epochs(other)
 
-    def _yields_founding(self, node: int, message: Epochs) -> bool:
+    def _yields_first_epoch(self, node: int, message: Epochs) -> bool:
         if self._learner.known.bounds:
             return False
         own, other = self._membership.epochs.items[0].configuration, message.epochs[0].configuration
         # A member that is pinned elsewhere will never cast the vote that a first decision needs.
         is_preferred = other.revision > own.revision or (message.is_pinned and node in own.members)
-        return message.has_decision or (is_preferred and not self.is_founding_pinned())
+        return message.has_decision or (is_preferred and not self.is_first_epoch_pinned())
 
     def request_seal(self, frame: int) -> None:
         """Seal frame, which this replica owns, or a later one, once enough members are ready."""

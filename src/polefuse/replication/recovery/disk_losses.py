@@ -75,6 +75,11 @@ class DiskLosses:
         return self._timeline.now.monotonic_ns < self._permit_expiry_ns
 
     @property
+    def has_accepted_losses(self) -> bool:
+        """Whether this run has had the permit of a restore."""
+        return self._permit.accepts_loss
+
+    @property
     def may_abandon_frames(self) -> bool:
         """Whether a permit applies, and every retiring replica has reported what it holds."""
         return self.has_permit and self._list_reporting_nodes().issuperset(

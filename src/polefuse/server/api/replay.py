@@ -17,7 +17,7 @@ from polefuse.sector.settings import build_outage, decode_settings
 from polefuse.server.api.live_subscriber import format_gap_event
 from polefuse.server.runtime.sector_driver import SectorDriver
 from polefuse.storage.limits import MAX_FRAME
-from polefuse.storage.values import Configuration
+from polefuse.storage.values import EpochSettings
 
 _RETRY_INTERVAL_S: Final = 1.0
 _COMMENT_INTERVAL_S: Final = 1.0
@@ -27,7 +27,7 @@ _CACHED_EPOCH_COUNT: Final = 256
 
 
 @functools.lru_cache(_CACHED_EPOCH_COUNT)
-def _decode_removed_ids(configuration: Configuration) -> frozenset[int]:
+def _decode_removed_ids(configuration: EpochSettings) -> frozenset[int]:
     return frozenset(decode_settings(configuration).sector.removed_intersection_ids)
 
 

@@ -35,7 +35,7 @@ from polefuse.storage.requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.storage.values import Configuration, Epoch, HistoryEntry
+from polefuse.storage.values import Epoch, EpochSettings, HistoryEntry
 
 _FOREIGN_FRAME_COUNT: Final = 300
 _STORAGE_DELAY_NS: Final = 2 * SECOND_NS
@@ -138,7 +138,7 @@ def _draw_restarts(rng: Random, at_ns: int, nodes: list[int]) -> list[Fault]:
 @functools.cache
 def _build_foreign_disk(location: ReplicaLocation, history_id: int) -> DiskSnapshot:
     disk, frames = MemoryDisk(), range(FIRST_FRAME, FIRST_FRAME + _FOREIGN_FRAME_COUNT)
-    configuration = Configuration(2, INITIAL_MEMBERS, 1, 10**9, b"foreign " + OUTAGE_OUTCOME)
+    configuration = EpochSettings(2, INITIAL_MEMBERS, 1, 10**9, b"foreign " + OUTAGE_OUTCOME)
     records: list[LogRecord] = [
         EpochsRecord([Epoch(FIRST_FRAME, configuration, history_id)]),
         ManifestRecord([frames.start, frames.stop] if frames else [], 0),

@@ -31,7 +31,7 @@ from polefuse.simulation.schedules.trace import (
     get_frame,
 )
 from polefuse.storage.limits import MAX_READ_ENTRIES
-from polefuse.storage.values import Configuration
+from polefuse.storage.values import EpochSettings
 
 CONVERGENCE_TIMEOUT_NS: Final = 30 * SECOND_NS
 HISTORY_ID: Final = 1
@@ -47,8 +47,8 @@ class Cluster:
         self.environment = environment = Environment(schedule, log)
         self.disks = [ObservedDisk(environment, node) for node in range(schedule.node_count)]
         self.processes: dict[int, NodeProcess] = {}
-        self._site = Configuration(1, INITIAL_MEMBERS, 1, schedule.retention_frames, OUTAGE_OUTCOME)
-        self._founder_sets = [set(INITIAL_MEMBERS)]
+        self._site = EpochSettings(1, INITIAL_MEMBERS, 1, schedule.retention_frames, OUTAGE_OUTCOME)
+        self._initial_member_sets = [set(INITIAL_MEMBERS)]
         self._targets = dict.fromkeys(INITIAL_MEMBERS, self._site)  # of the nodes that should run
         self._installed_sites = dict(self._targets)
         self._snapshots: dict[Fault, tuple[int, DiskSnapshot]] = {}  # with the time of each
@@ -261,10 +261,10 @@ class Cluster:
     def _publish_change(self, change: Change) -> None:
         environment, members = self.environment, set(change.members)
         if not environment.trace.deliveries:
-            # Before the sector has run, the operator may name other founders, one at most.
-            if any(len(members - founders) > 1 for founders in self._founder_sets):
+            # Before the sector has run, the operator may name other initial members, one at most.
+            if any(len(members - nodes) > 1 for nodes in self._initial_member_sets):
                 return
-            self._founder_sets.append(members)
+            self._initial_member_sets.append(members)
         self._site = replace(
             self._site,
             revision=self._site.revision + 1,
@@ -276,7 +276,7 @@ class Cluster:
             arrival_ns = environment.now_ns + environment.rng.randrange(change.spread_ns)
             environment.call_at(arrival_ns, self._install_site, node, self._site)
 
-    def _install_site(self, node: int, site: Configuration) -> None:
+    def _install_site(self, node: int, site: EpochSettings) -> None:
         if site is not self._site or (node not in self._targets and node not in site.members):
             return
         self._targets[node] = site
@@ -287,7 +287,7 @@ class Cluster:
         if node not in site.members:
             self._poll_retirement(node, site)
 
-    def _poll_retirement(self, node: int, site: Configuration) -> None:
+    def _poll_retirement(self, node: int, site: EpochSettings) -> None:
         if self._targets.get(node) is not site:
             return
         if node in self.processes and self.processes[node].get_status().is_retired:

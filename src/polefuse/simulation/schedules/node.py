@@ -25,7 +25,7 @@ from polefuse.simulation.schedules.schedule import FaultKind, draw_duration_ns
 from polefuse.simulation.schedules.trace import FIRST_FRAME, Delivery, Reread
 from polefuse.storage.executor import Storage
 from polefuse.storage.requests import Lane, StorageCompletion, StorageRequest
-from polefuse.storage.values import Configuration, Owner
+from polefuse.storage.values import EpochSettings, Owner
 
 _EARLIEST_CLOSE_NS: Final = 40 * MILLISECOND_NS
 _FUSION_RANGE_MS: Final = (2, 20)
@@ -47,7 +47,7 @@ class NodeProcess:
         environment: Environment,
         node: int,
         disk: ObservedDisk,
-        target: Configuration,
+        target: EpochSettings,
         send: SendFunction,
     ) -> None:
         self.node = node

@@ -1,6 +1,6 @@
 /*
- * The founding of a sector while its site file changes from the members {A, B, C} to {A, B, D}.
- * Both revisions may be founded, because a report of an empty disk can be old. At most one of them
+ * The bootstrap of a sector while its site file changes from the members {A, B, C} to {A, B, D}.
+ * Both revisions may be bootstrapped, because a report of an empty disk can be old. At most one of them
  * may ever decide a frame. With TWO_NEW_MEMBERS, the second revision has the members {A, D, E} and
  * no permit, because the bootstrap command has ended.
  *
@@ -12,7 +12,7 @@
 #ifdef TWO_NEW_MEMBERS
 #define NODES 5
 #define NEW_MEMBERS (BIT(A) | BIT(D) | BIT(D + 1))
-#define HAS_PERMIT(epoch) (epoch == OLD_EPOCH || !HAS(declared_founding))
+#define HAS_PERMIT(epoch) (epoch == OLD_EPOCH || !HAS(declared_bootstrap))
 #else
 #define NODES 4
 #define NEW_MEMBERS (BIT(A) | BIT(B) | BIT(D))
@@ -23,10 +23,10 @@
 #define NEW_EPOCH 2
 
 mtype = { /* safeguards */
-    unanimous_first_decision, vote_pins_founding, fence_pins_founding, first_value_same_epochs,
-    declared_founding
+    unanimous_first_decision, vote_pins_bootstrap, fence_pins_bootstrap, first_value_same_epochs,
+    declared_bootstrap
 };
-mtype = { /* goals */ old_founding_wins, new_founding_wins };
+mtype = { /* goals */ old_bootstrap_wins, new_bootstrap_wins };
 
 typedef Replica {
     byte epoch;
@@ -37,7 +37,7 @@ typedef Replica {
 };
 
 /* Bit sets of nodes, and the messages that those nodes have sent while they held the epoch. */
-typedef Founding {
+typedef Bootstrap {
     byte holding_nodes;
     byte voting_nodes;
     byte unfenced_voting_nodes;
@@ -46,35 +46,35 @@ typedef Founding {
 };
 
 Replica replicas[NODES];
-Founding foundings[NEW_EPOCH + 1];
+Bootstrap bootstraps[NEW_EPOCH + 1];
 bool is_disk_lost;
 
 #define self replicas[node]
-#define own foundings[self.epoch]
+#define own bootstraps[self.epoch]
 #define OTHER_EPOCH (self.epoch == OLD_EPOCH -> NEW_EPOCH : OLD_EPOCH)
-#define other foundings[OTHER_EPOCH]
+#define other bootstraps[OTHER_EPOCH]
 #define MEMBERS(epoch) (epoch == NEW_EPOCH -> NEW_MEMBERS : BIT(A) | BIT(B) | BIT(C))
-/* Reconfigurer.is_founding_pinned */
-#define IS_PINNED (self.has_decision || (self.has_voted && HAS(vote_pins_founding)) \
-    || (self.has_fence && HAS(fence_pins_founding)))
+/* Reconfigurer.is_first_epoch_pinned */
+#define IS_PINNED (self.has_decision || (self.has_voted && HAS(vote_pins_bootstrap)) \
+    || (self.has_fence && HAS(fence_pins_bootstrap)))
 
 inline finish_step() {
     own.holding_nodes = (self.epoch == NO_EPOCH -> 0 : own.holding_nodes | BIT(node));
     own.is_decision_reported = own.is_decision_reported || self.has_decision;
-    CHECK(one_epoch, !(foundings[OLD_EPOCH].is_decided && foundings[NEW_EPOCH].is_decided))
+    CHECK(one_epoch, !(bootstraps[OLD_EPOCH].is_decided && bootstraps[NEW_EPOCH].is_decided))
 }
 
 inline restart_replica() {
     self.epoch = self.logged_epoch; self.has_decision = false; self.has_fence = false
 }
 
-/* Reconfigurer.found_sector. The other members reported that they were empty at the start. */
+/* Reconfigurer.bootstrap_sector. The other members reported that they were empty at the start. */
 proctype founder(byte node, target) {
     do
     :: STEP(
         self.epoch == NO_EPOCH
         && ((HAS_PERMIT(target) && (MEMBERS(target) & BIT(node)))
-            || foundings[target].holding_nodes) ->
+            || bootstraps[target].holding_nodes) ->
         printf("%c founds or learns epoch %d\n", NAME(node), target);
         self.epoch = target
     )
@@ -99,8 +99,8 @@ proctype member(byte node) {
         own.unfenced_voting_nodes = own.unfenced_voting_nodes | (self.has_fence << node);
         own.is_decided = own.voting_nodes == MEMBERS(self.epoch)
             || HAS_TWO_NODES(own.unfenced_voting_nodes);
-        REACH(old_founding_wins, self.epoch == OLD_EPOCH && own.is_decided && other.voting_nodes);
-        REACH(new_founding_wins, self.epoch == NEW_EPOCH && own.is_decided && other.voting_nodes)
+        REACH(old_bootstrap_wins, self.epoch == OLD_EPOCH && own.is_decided && other.voting_nodes);
+        REACH(new_bootstrap_wins, self.epoch == NEW_EPOCH && own.is_decided && other.voting_nodes)
     )
     :: STEP(
         /* CommitReceiver.receive_decided */

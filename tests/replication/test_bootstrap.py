@@ -1,4 +1,4 @@
-"""No change of members, during the founding or after it, starts a second history."""
+"""No change of members, during the bootstrap or after it, starts a second history."""
 
 import itertools
 
@@ -30,7 +30,7 @@ def connect_groups(cluster, *groups):
 
 
 def found_alone(cluster, node):
-    """Let only node receive from nodes 0 and 1, and cut it off as soon as it has founded."""
+    """Let only node receive from nodes 0 and 1, and cut it off as soon as it has bootstrapped."""
     connect_groups(cluster, {0, node}, {1, node})
     while node not in cluster.processes or not cluster.processes[node].replica.get_epoch(
         FIRST_FRAME
@@ -42,7 +42,7 @@ def found_alone(cluster, node):
 
 @pytest.mark.parametrize("first_group", [{0, 1, 2}, {0, 1, 3}, {0, 1, 2, 3}, {0, 2}])
 @pytest.mark.parametrize("duration_s", [0.2, 0.4, 3])
-def test_only_one_of_two_founded_revisions_decides_frames(first_group, duration_s):
+def test_only_one_of_two_bootstrapped_revisions_decides_frames(first_group, duration_s):
     for seed in range(3):
         changes = (build_change(2, (0, 1, 3)),)
         cluster = Cluster(Schedule(seed, changes=changes, is_single_fault=False))
@@ -57,7 +57,7 @@ def test_only_one_of_two_founded_revisions_decides_frames(first_group, duration_
         assert find_violations(cluster.run_schedule()) == {}
 
 
-def test_sector_starts_after_its_only_founded_disk_is_corrupted():
+def test_sector_starts_after_its_only_bootstrapped_disk_is_corrupted():
     assert check_seed(1056)[0] == {}
 
 
