@@ -42,14 +42,11 @@ A pole that has just booted receives nothing through its NAT before it has sent.
 and the first must send. This shows only that the first hello cannot be timed. Reserving all poles' hellos in every frame would keep the budget, at 0.52 Mbit/s per 100 poles,
 which the budgets at risk cannot spare. So it is a limit of P4 by choice, and stays in the guarantees.
 
-## `chown`
+## `chown` does not belong there
 
-1. `chown -R` runs on the stopped nodes' data and host directories.
-2. `cp -a` writes older contents of both back into the existing files.
-
-Inodes, contents as far as the nodes can know them, and modification times are consistent in both, and the change times are new in both. The second run may have revoked credentials, so the nodes wait.
-If only the data directory is changed, the host record is evidence for the first run. It is no proof, because the host directory may have been reverted too, but the nodes
-accept that same risk after unmarked snapshots. The wait loses no result.
+We first argued that `chown -R` equals a `cp -a` of older data and host directories into the existing files. A reviewer model rejected that: the usual case changes only the data directory,
+and the nodes already trust a current host record against snapshots. So it is fixed. A directory whose identity file has kept its inode, and whose vote log the host record names as the latest, is no copy.
+The inode keeps a file copy recognizable even if the host record lags, as it can after a power failure. Without a host record the nodes still wait, which loses no result.
 
 ## `forgotten_epoch`
 

@@ -43,10 +43,10 @@ A volume that was not mounted after a power failure is such a lost disk for a wh
 
 ## Checkers
 
-`check_read_statuses` had refused every lost frame before a restore. `check_lost_frames` now allows one only after restarts of two nodes, and a delivered result
-only if at most one disk has kept its vote, and that disk has no later proposal of its own. It also applies to restores, and so replaces `check_newest_losses`.
-That was too strict in one of the first 2,000 new schedules (seed 42001570): an owner and a standby had each accepted the value in their own round, and the lost disk held the only proof.
-Votes at two ballots prove nothing, since the third member may have accepted another value between them. The checker now allows that case.
+`check_read_statuses` had refused every lost frame before a restore. `check_lost_frames` now allows one only after restarts of two nodes, and a delivered result only if
+no disk has kept it other than as a proposer's own newest vote. It also applies to restores, and so replaces `check_newest_losses`.
+Its first version was too strict in seed 42001570: an owner and a standby had each accepted the value in their own round, and the lost disk held the only proof.
+It was also too loose, as a tester model showed with a forged read: it ignored history files, so it excused an old result after two rebuilds in turn.
 `check_unaccepted_losses` keeps the wait for a restore where both disks are known to be lost. Traceless rollbacks pass every checker on the whole trace, so
 `check_erased_results` is gone. `check_losses` gives a volume that returns 4 s to replace a loss.
 

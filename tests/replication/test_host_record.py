@@ -110,3 +110,20 @@ def test_frozen_host_volume_blocks_no_vote(tmp_path, monkeypatch):
     thawed.set()
     host_file._executor.shutdown()
     assert HostRecordFile(path).read_content().startswith(host_file.read_content())
+
+
+@pytest.mark.parametrize("has_host_record", [True, False])
+def test_chmod_on_a_real_disk_makes_no_copy_if_the_host_record_is_current(
+    tmp_path, has_host_record
+):
+    path = tmp_path / "sector"
+    disk = LocalFileSystem(path, HostRecordFile(tmp_path / "host") if has_host_record else None)
+    run_replica(disk)
+    votes = {item: item.read_bytes() for item in path.glob("votes-*")}
+    time.sleep(0.02)  # File times advance once per kernel tick.
+    for item in path.iterdir():
+        item.chmod(0o640)
+    assert run_replica(disk).is_copy != has_host_record
+    for item in path.glob("votes-*"):
+        item.write_bytes(votes.get(item, b""))
+    assert run_replica(disk).is_copy

@@ -332,10 +332,20 @@ def test_restore_without_a_member_resumes_after_a_blackout(absent_node, running_
     assert list(check_agreement(cluster.environment.trace)) == []
 
 
-def test_chown_of_all_data_directories_waits_for_a_restore_that_loses_no_result():
+def test_site_resumes_after_chown_of_all_data_directories():
+    cluster = build_cluster(*build_restart(5), is_single_fault=False)
+    run_until(cluster, 5.5)
+    for disk in cluster.disks:
+        disk.change_owner()
+    run_until(cluster, 9)
+    assert all(process.get_status().is_ready for process in cluster.processes.values())
+    run_cluster(cluster)
+
+
+def test_copies_of_all_stopped_directories_wait_for_a_restore_that_loses_no_result():
     cluster = build_cluster(*build_restart(5), is_single_fault=False)
     for node, backup in enumerate(take_backups(cluster, 5.5)):
-        install_backup(cluster, 5.5, node, backup)  # Only the change times differ.
+        install_backup(cluster, 5.5, node, backup)
     run_until(cluster, 20)
     outcomes = list_outcomes(cluster, 2, 20)
     assert max(outcomes) <= get_frame(5 * SECOND_NS)

@@ -7,14 +7,19 @@ from typer.testing import CliRunner
 from polefuse.constants import SECOND_NS
 from polefuse.replication.consensus.outages import OutageFiller
 from polefuse.replication.consensus.proposer import Proposer
+from polefuse.replication.interface import ReadAnswer, ReadStatus
 from polefuse.replication.invariants import InvariantError
 from polefuse.simulation.schedules.__main__ import application, check_seed
 from polefuse.simulation.schedules.checkers import CHECKERS, find_violations
 from polefuse.simulation.schedules.cluster import Cluster
-from polefuse.simulation.schedules.schedule import Schedule
+from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
 from polefuse.simulation.schedules.trace import OUTAGE_OUTCOME, get_frame
 from tests.support.replication.planted_faults import PLANTED_FAULTS
-from tests.support.replication.scripted_schedules import LOSSY_NETWORK, build_split_during_change
+from tests.support.replication.scripted_schedules import (
+    LOSSY_NETWORK,
+    build_fault,
+    build_split_during_change,
+)
 
 SEEDS_PER_TEST = 50
 
@@ -107,6 +112,21 @@ def test_replica_asserts_agreement(name, monkeypatch):
     fault.apply(monkeypatch, keeps_assertions=True)
     with pytest.raises(InvariantError, match=r"decided twice|two values"):
         list(map(check_schedule, map(fault.get_schedule, range(500))))
+
+
+@pytest.mark.parametrize(("node", "disk"), [(1, DiskState.EMPTY), (2, DiskState.POWER_LOSS)])
+@pytest.mark.parametrize("time_s", [3, 4.9, 15])
+def test_lost_result_after_consecutive_single_faults_is_found(node, disk, time_s):
+    faults = (
+        build_fault(5, 1, FaultKind.CRASH, 0, disk=DiskState.EMPTY),
+        build_fault(25, 1, FaultKind.CRASH, node, disk=disk),
+        build_fault(35, 1, FaultKind.CRASH, 0, disk=DiskState.EMPTY),
+    )
+    trace = Cluster(Schedule(1, faults)).run_schedule()
+    assert find_violations(trace) == {}
+    answer = ReadAnswer(0, get_frame(round(time_s * SECOND_NS)), ReadStatus.LOST, [])
+    trace.rereads.append(trace.rereads[-1]._replace(answer=answer))
+    assert find_violations(trace).keys() == {"check_lost_frames"}
 
 
 def test_every_checker_has_a_planted_fault():

@@ -21,7 +21,7 @@ class MemoryDisk:
 
     def __init__(self) -> None:
         self.is_full = False
-        self._copy_count = 0
+        self._copy_count = self._status_change_count = 0
         # The number of the identity file's current version, and of all its versions.
         self._identity_version = self._identity_version_count = 0
         self._host_record = b""
@@ -41,7 +41,11 @@ class MemoryDisk:
 
     def get_times(self, name: str) -> FileTimes:
         time_ns = self._copy_count + (self._identity_version << 32)
-        return FileTimes(time_ns, time_ns)
+        return FileTimes(time_ns, time_ns + (self._status_change_count << 16), self._copy_count + 1)
+
+    def change_owner(self) -> None:
+        """Change the status of all files, as `chown -R` does."""
+        self._status_change_count += 1
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         return bytes(self._files.get(name, b"")[offset : offset + size])

@@ -66,7 +66,7 @@ class Storage:
         self._fingerprint = FingerprintRecord(0)
         self._host = HostRecord(NO_HISTORY, 0, (0, 0), [])
         self._confirmations: list[tuple[int, int]] = []  # of this run's latest LossRecord
-        self._has_written_host_record = False
+        self._is_latest_directory = False  # of the HostRecord
 
     @property
     def history_id(self) -> int:
@@ -175,13 +175,21 @@ class Storage:
                 raise MisplacedFileError(name, "it belongs to another site or sector")
         if not has_identity and is_format_1:
             directory.adopt_headerless_files("")
-        self._is_copy = detect_copy(self._file_system, records) or self._vote_log.has_lost_batches
         payload = directory.record_format.decode_record(self._file_system.read_host_record())
         if payload is not None:
             self._host = msgspec.msgpack.decode(payload, type=HostRecord)
         host, position = self._host, self._vote_log.position
-        if epochs and payload is not None:
-            self._is_copy |= detect_rollback(host, directory.history_id, position, records)
+        is_intact = not detect_rollback(host, directory.history_id, position, records)
+        is_latest = is_intact and any(
+            isinstance(item, FingerprintRecord) and item.changed_ns == host.changed_ns
+            for item in records
+        )
+        self._is_copy = (
+            detect_copy(self._file_system, records, is_latest)
+            or self._vote_log.has_lost_batches
+            or bool(epochs and payload is not None and not is_intact)
+        )
+        self._is_latest_directory = is_latest and not self._is_copy
         self._is_new_instance = self._is_copy or not epochs
         is_followed = bool(epochs) and host.history_id == directory.history_id
         return StorageCompletion(
@@ -217,9 +225,9 @@ class Storage:
         if host.history_id != history_id:
             host = self._host = HostRecord(history_id, changed_ns, (0, 0), [])
         elif is_new:
-            # Within one run, only a command such as chmod changes the fingerprint.
-            host.select_directory(changed_ns, keeps_latest=not self._has_written_host_record)
-        self._has_written_host_record = True
+            # After a command such as chmod, the previous fingerprint is that of a snapshot.
+            host.select_directory(changed_ns, keeps_latest=not self._is_latest_directory)
+        self._is_latest_directory = True
         if was_unused:
             host.is_unused, is_new = not any(map(_shows_history, written)), True
         host.position = max(host.position, self._vote_log.position)

@@ -31,6 +31,7 @@ class FileTimes(NamedTuple):
 
     modified_ns: int
     changed_ns: int
+    inode: int = 0
 
 
 class FileSystem(Protocol):
@@ -121,7 +122,9 @@ class LocalFileSystem:
 
     def get_times(self, name: str) -> FileTimes:
         status = self._find_status(name)
-        return FileTimes(status.st_mtime_ns, status.st_ctime_ns) if status else FileTimes(0, 0)
+        if status is None:
+            return FileTimes(0, 0)
+        return FileTimes(status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         try:

@@ -118,6 +118,7 @@ class FingerprintRecord(_Record, frozen=True, tag=7):
     """The status change time of the identity file. Storage adds and removes this record."""
 
     changed_ns: int
+    inode: int = 0  # since storage format 4
 
 
 LogRecord = (

@@ -17,6 +17,7 @@ from polefuse.simulation.schedules.trace import (
     get_frame,
 )
 
+_MANIFEST_DELAY_NS: Final = 1500 * MILLISECOND_NS
 _MAX_BLANK_FRAMES: Final = 4
 _MAX_BLANK_FRAMES_BY_KIND: Final = {
     FaultKind.LOSE_POLES: 6,
@@ -136,8 +137,7 @@ def check_read_statuses(trace: Trace) -> Iterator[str]:
 def check_lost_frames(trace: Trace) -> Iterator[str]:
     """A frame reads as lost only after a restore or with under two witnesses.
 
-    A delivered result does so only if all that remains of it is one disk's newest vote, or
-    proposers' votes on their own rounds.
+    A delivered result does so only if all that remains of it are its proposers' newest votes.
     """
     first_deliveries = index_first_deliveries(trace)
     for reread in trace.rereads:
@@ -149,9 +149,29 @@ def check_lost_frames(trace: Trace) -> Iterator[str]:
         elif (delivery := first_deliveries.get(frame)) and delivery.decision.author:
             losses = [loss for loss in trace.data_losses if loss.time_ns <= time_ns]
             nodes = list_intact_voters(trace, delivery, losses)
-            is_proven = len(nodes) > 1 and {*nodes} - trace.proposers[delivery.decision.outcome]
-            if is_proven or any(_has_saved_decision(trace, losses, node, frame) for node in nodes):
-                yield f"the disks of nodes {nodes} prove the result of {reread}"
+            if {*nodes} - trace.proposers[delivery.decision.outcome]:
+                yield f"the votes of nodes {nodes} prove the result of {reread}"
+            elif any(_has_saved_decision(trace, losses, node, frame) for node in nodes):
+                yield f"one of nodes {nodes} has saved the decision of {reread}"
+            elif _is_stored(trace, losses, delivery, time_ns):
+                yield f"a history file holds the result of {reread}"
+
+
+def _is_stored(trace: Trace, losses: list[DataLoss], delivery: Delivery, time_ns: int) -> bool:
+    """Return whether a node has stored the outcome, and served on until its manifest said so."""
+    return any(
+        item.node == node
+        and _MANIFEST_DELAY_NS <= item.time_ns - sync_ns < 2 * _MANIFEST_DELAY_NS
+        and item.time_ns < time_ns
+        and not any(
+            other.node == node and sync_ns <= other.time_ns <= item.time_ns
+            for other in trace.restarts
+        )
+        and _is_kept(losses, node, sync_ns)
+        and _is_kept(losses, node, item.time_ns)
+        for node, sync_ns in trace.history_syncs[delivery.decision.outcome]
+        for item in trace.deliveries
+    )
 
 
 def list_intact_voters(trace: Trace, delivery: Delivery, losses: list[DataLoss]) -> list[int]:

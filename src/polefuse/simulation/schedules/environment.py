@@ -111,6 +111,8 @@ class ObservedDisk(MemoryDisk):
         super().sync(name)
         for outcome in self._unsynced_outcomes.pop(name, ()):
             environment.trace.sync_times_ns[outcome].setdefault(self._node, environment.now_ns)
+            if name.startswith("history-"):
+                environment.trace.history_syncs[outcome].append((self._node, environment.now_ns))
 
     def delete(self, name: str) -> None:
         super().delete(name)

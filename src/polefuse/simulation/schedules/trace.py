@@ -74,6 +74,10 @@ class Trace:
     sync_times_ns: dict[bytes, dict[int, int]] = field(default_factory=lambda: defaultdict(dict))
     # By outcome, the nodes that have asked a peer to accept it.
     proposers: dict[bytes, set[int]] = field(default_factory=lambda: defaultdict(set))
+    # By outcome, the node and the time of each sync of a history file that contains it.
+    history_syncs: dict[bytes, list[tuple[int, int]]] = field(
+        default_factory=lambda: defaultdict(list)
+    )
     final_statuses: dict[int, ReplicaStatus] = field(default_factory=dict)
     converged_ns: int | None = None
     restored_ns: int | None = None  # when an administrator first accepted the loss of frames
