@@ -168,6 +168,10 @@ def test_wide_vehicle_whose_opposite_sides_two_poles_report_is_published_once(cl
     assert count_objects_from_disjoint_views(class_index, 2.5) == 1
 
 
+def test_buses_in_narrow_lanes_that_hide_each_other_are_both_published():
+    assert count_objects_from_disjoint_views(BUS, 3.0) == 2
+
+
 def test_pedestrian_within_a_metre_of_a_cyclist_is_published_although_no_pole_sees_both():
     check_site(create_adjacent_pair_site(Case(duration_s=19), 0.8))
 

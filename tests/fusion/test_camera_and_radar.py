@@ -32,6 +32,10 @@ def test_radars_of_several_poles_do_not_outvote_a_camera(pole_count, score, rate
     assert site.collect_classes(50) == {(PEDESTRIAN,)}
 
 
+def test_low_scores_of_both_sensors_of_one_pole_confirm_a_road_user():
+    assert collect_low_score_classes(1) == {(PEDESTRIAN,)}
+
+
 @pytest.mark.parametrize("radar_period", [5, 9])
 def test_sparse_radar_returns_confirm_no_low_score(radar_period):
     assert collect_low_score_classes(radar_period) == {()}

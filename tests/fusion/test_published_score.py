@@ -18,10 +18,10 @@ def publish_objects(distance_m, poles):
 
 
 @pytest.mark.parametrize("poles", [(0, 1), (0, 1, 2, 3)])
-def test_score_distance_discounts_the_score_by_the_position_variance(poles):
+def test_score_distance_discounts_the_score_above_one_half_by_the_position_variance(poles):
     original, discounted = publish_objects(0, poles), publish_objects(0.5, poles)
     xx_m2, _, yy_m2 = original.position_covariance_m2[0]
-    expected = original.scores / (1 + (xx_m2 + yy_m2) / 0.25)
+    expected = 0.5 + (original.scores - 0.5) / (1 + (xx_m2 + yy_m2) / 0.25)
     assert discounted.scores == pytest.approx(expected, rel=1e-4)
     assert discounted.scores < 0.99 * original.scores
     assert discounted.position_xy_m.tolist() == original.position_xy_m.tolist()

@@ -1,10 +1,10 @@
-"""Pedestrians that only one of a pole's camera and radar labels correctly."""
+"""Road users that only one of a pole's camera and radar labels correctly."""
 
 import cmath
 
 import pytest
 
-from polefuse.constants import CYCLIST, PEDESTRIAN
+from polefuse.constants import CAR, CYCLIST, PEDESTRIAN
 from tests.support.fusion.radar_labels import EditedDetectionSite
 
 
@@ -58,3 +58,37 @@ def test_steady_camera_overrules_the_radar_after_an_earlier_view(early_s, rate_h
     site = EditedDetectionSite(PEDESTRIAN, edit_detection, **options)
     counts = site.count_errors_between(27, 45)
     assert counts["misclassified"] == counts["missed"] == 0, counts
+
+
+def count_burst_errors(box_count):
+    """Count errors if the camera reports cars only as pedestrians, in box_count images per 8 s."""
+
+    def edit_detection(detection, is_radar, time_s):
+        if is_radar:
+            return [detection]
+        is_in_burst = time_s > 0 and 5 <= time_s % 8 < 5 + box_count / 10
+        return [detection | {"class": "pedestrian", "score": 0.6}] if is_in_burst else []
+
+    return EditedDetectionSite(CAR, edit_detection).count_errors_between(12, 30)
+
+
+def count_offset_errors(offset_m):
+    """Count errors if the radar labels cyclists as pedestrians, offset_m from the camera's box."""
+
+    def edit_detection(detection, is_radar, _):
+        changes = {"class": "pedestrian"} if is_radar else {"x_m": detection["x_m"] + offset_m}
+        return [detection | changes]
+
+    return EditedDetectionSite(CYCLIST, edit_detection).count_errors_between(4, 30)
+
+
+@pytest.mark.parametrize("box_count", [2, 3])
+def test_camera_label_bursts_do_not_overrule_a_radar(box_count):
+    counts = count_burst_errors(box_count)
+    assert counts["misclassified"] == counts["missed"] == 0, counts
+
+
+@pytest.mark.parametrize("offset_m", [0.5, 0.9])
+def test_offset_radar_duplicates_no_cyclist(offset_m):
+    counts = count_offset_errors(offset_m)
+    assert counts["false"] == counts["missed"] == 0, counts

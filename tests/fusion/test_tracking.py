@@ -89,16 +89,20 @@ def test_weak_objectness_decides_a_pedestrian_after_20_s_and_a_takeover(objectne
 
 
 @pytest.mark.parametrize("pole_count", [1, 2])
-def test_feature_tokens_that_stay_likelier_real_than_false_confirm_a_waiting_person(pole_count):
+@pytest.mark.parametrize(("objectness", "expected_count"), [(0.5, 1), (-1.4, 0)])
+def test_likelihood_ratio_of_feature_tokens_decides_a_waiting_person(
+    pole_count, objectness, expected_count
+):
+    # With the prior, each token alone is likelier real than false in both cases.
+    assert objectness + BUNDLE.object_log_odds > 0
     scene = Scene([Actor(2 + 2j, class_index=PEDESTRIAN)])
     for scene.step in range(600):
         pole_rows, indices, measurements = scene.measure_actors(range(pole_count))
-        objectness = 0.2 - BUNDLE.object_log_odds
         measurements.objectness_log_ratio[:] = measurements.objectness_evidence[:] = objectness
         batch = FIRST_FRAME + scene.step, pole_rows, indices, measurements
         objects = scene.fusion.fuse_frame(*batch).objects
         if scene.step >= (260 if pole_count == 1 else 40):
-            assert (objects.scores > 0.5).sum() == 1
+            assert (objects.scores > 0.5).sum() == expected_count
 
 
 def test_crowd_larger_than_the_neighbour_list_is_tracked_without_duplicates():

@@ -2,15 +2,9 @@
 
 from polefuse.constants import PEDESTRIAN
 from tests.support.fusion.ambiguous_detections import create_path
-from tests.support.fusion.camera_and_radar import collect_low_score_classes
 from tests.support.fusion.detection_site import Case, DetectionSite
 from tests.support.fusion.signal_traffic import RoadUser
 from tests.support.known_issues import mark_known_issue
-
-
-@mark_known_issue("misses are counted per pole, and its sensors' tokens rarely share a frame")
-def test_low_scores_of_both_sensors_of_one_pole_confirm_a_road_user():
-    assert collect_low_score_classes(1) == {(PEDESTRIAN,)}
 
 
 @mark_known_issue("missed images count as evidence that a group's member is a second box")

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.pole_calibration import record_health
-from polefuse.constants import BUS, CAR, PEDESTRIAN
+from polefuse.constants import CAR, PEDESTRIAN
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
 from tests.support.fusion.ambiguous_detections import (
@@ -97,11 +97,6 @@ def test_pedestrian_touching_a_cyclist_is_published_although_no_pole_sees_both()
 @mark_known_issue("its two ends look like two cars that hide each other")
 def test_waiting_car_whose_opposite_ends_two_poles_report_is_published_once():
     assert count_objects_from_disjoint_views(CAR, 2.8) == 1
-
-
-@mark_known_issue("they look like the opposite sides of one bus")
-def test_buses_in_narrow_lanes_that_hide_each_other_are_both_published():
-    assert count_objects_from_disjoint_views(BUS, 3.0) == 2
 
 
 @mark_known_issue("noisy tokens with the other label can start a second slot")

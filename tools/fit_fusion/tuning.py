@@ -30,8 +30,8 @@ HAZARD_COST_WEIGHT = 0.5
 
 # The cost ignores publication and CPU time. The last would only rescale the network's inputs.
 UNTUNED_PREFIXES = ("published_", "clutter_", "resting_", "steady_", "evidence_correlation_s")
-# These depend on the bundle, or bound the estimates whatever that costs.
-UNTUNED_PREFIXES += ("object_log_odds", "objectness_offset", "confirmation_votes", "label_votes")
+# These depend on the bundle.
+UNTUNED_PREFIXES += ("object_log_odds", "objectness_offset")
 FRACTION_SUFFIXES = ("_probability", "_retention", "bias_share", "bias_gain")
 
 

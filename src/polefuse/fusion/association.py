@@ -37,7 +37,6 @@ from polefuse.fusion.slots import (
     SlotTable,
 )
 from polefuse.fusion.tokens import MAX_VARIANCE, RADAR_MASK
-from polefuse.fusion.unanimity import contradicts_label, record_votes
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import get_block_rows, prefetch_rows
@@ -47,6 +46,7 @@ from polefuse.simd.vectors import LANE_COUNT
 _SEARCH_MARGIN_M: Final = 1.0
 _SEARCH_SIGMAS: Final = 4.0
 _MAX_SEARCH_RADIUS_M: Final = 9.0
+_LOG_ODDS_GAIN: Final = 0.25  # per token
 _RADAR_SHARE_GAIN: Final = 0.005  # per token
 # The votes for the direction of a seeded slot with a score of 1.
 _SEEDED_DIRECTION_EVIDENCE: Final = 3.0
@@ -88,8 +88,6 @@ def _score_pairs(table: SlotTable, pole: Record, tokens: RecordArray, pairs: Rec
             pair.odds = max(pair.odds, compute_step_odds(table, slot_index, token))
         if has_unsent_sighting(table, pole, slot_index, token):
             pair.odds = 0.0
-        if contradicts_label(table, slot_index, token):
-            pair.odds = 0.0
         pairs[count] = pair
         count += pair.odds > MIN_PAIR_ODDS
     return count
@@ -109,7 +107,8 @@ def _link_token(table: SlotTable, token: Record) -> None:
     slot.update_frame = slot.alive_frame = frame
     record_sensor(link, token.sensor_index, frame)
     record_sighting(link, frame)
-    record_votes(table, slot_index, link, token)
+    log_odds = token.objectness + table.parameters[0].object_log_odds
+    slot.mean_log_odds += _LOG_ODDS_GAIN * (log_odds - slot.mean_log_odds)
     link.token_index = token.index
     token.track_row = get_track_row(slot_index, link_index, token.sensor_index)
     prefetch_rows(table.sensor_tracks, token.track_row, 1)

@@ -40,7 +40,6 @@ from polefuse.fusion.slots import (
     Y,
     count_frames,
 )
-from polefuse.fusion.unanimity import enforce_existence, enforce_label
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows
@@ -61,7 +60,7 @@ from polefuse.simd.vectors import Vector, select_lanes
 PRECISE_BASE_LOG_ODDS: Final = 3.0
 MAX_LOG_SIGMA_RATIO: Final = 3.0
 # The network cannot move a state by more than this many of the filter's standard deviations, nor
-# a class logit by more than this. unanimity.py protects what all sensors agree on.
+# a class logit by more than this.
 MAX_CORRECTION_SIGMAS: Final = 2.5
 MAX_CLASS_CORRECTION: Final = 4.0
 _MAX_TURN_RAD: Final = 0.05  # of a heading that no sensor measures
@@ -74,7 +73,7 @@ _SAMPLES_PER_WEIGHT: Final = 1.6  # independent samples of objectness, after the
 _FLOOR_PRIOR_LOG_ODDS: Final = -1.3
 _MIN_FLOOR_WEIGHT: Final = 1.05  # more than one token
 _MAX_TENTATIVE_LOG_ODDS: Final = -1.8
-_CONFIRMATION_EVIDENCE: Final = 4.5  # at which the floor on existence is 0.5
+_CONFIRMATION_EVIDENCE: Final = 3.2  # at which the floor on existence is 0.5
 _MAX_FLOOR_LOG_ODDS: Final = 2.0
 _CONFIRMED_SCORE: Final = 0.6
 # Log-odds against a motor vehicle, per contradiction, per unit of proximity to a stronger slot,
@@ -91,9 +90,7 @@ _MAX_MISSED_DETECTIONS: Final = 36.0
 
 
 @internal_kernel
-def _estimate_class(
-    slot: Block, sums: Block, baseline: Block, output: Block, parameters: Record
-) -> Vector:
+def _estimate_class(slot: Block, baseline: Block, output: Block) -> Vector:
     """Return the probability of the most probable class."""
     estimate = slot.estimate
     probabilities, best, largest_logit, total = estimate.class_probabilities, 0, -math.inf, 0.0
@@ -101,7 +98,6 @@ def _estimate_class(
         probabilities[index] = baseline.class_logits[index] + saturate_value(
             output.class_logits[index], MAX_CLASS_CORRECTION
         )
-    enforce_label(probabilities, slot, sums, parameters)
     for index in range(CLASS_COUNT):
         best = select_lanes(probabilities[index] > largest_logit, index, best)
         largest_logit = max(largest_logit, probabilities[index])
@@ -199,12 +195,28 @@ def _compute_coasting_floor(slot: Block, frame: int) -> Vector:
 
 
 @internal_kernel
-def estimate_block(workspace: Workspace, slot_indices: NDArray[np.int32], frame_count: int) -> None:
-    """Apply the sums of at most LANE_COUNT slots, and update their estimates and memories.
+def _estimate_score(
+    slot: Block, features: Block, baseline: Block, output: Block, frame: int
+) -> None:
+    """Set the class, existence and score of slots from feature tokens.
 
     The score is the probability that the object exists, has the most probable class, and lies
     within a distance threshold, averaged over the thresholds 1 m and 2 m.
     """
+    estimate, class_probability = slot.estimate, _estimate_class(slot, baseline, output)
+    existence_floor, score_floor = _compute_camera_floors(slot, features)
+    log_odds = max(baseline.existence_log_odds + output.existence_log_odds, existence_floor)
+    log_odds = max(log_odds, _compute_coasting_floor(slot, frame))
+    log_odds = min(log_odds, (_MAX_MISSED_DETECTIONS - slot.missed_detections) / 2)
+    estimate.existence = compute_probability(log_odds)
+    precise = compute_probability(PRECISE_BASE_LOG_ODDS + output.precise_log_odds)
+    probability = max(estimate.existence, compute_probability(score_floor))
+    estimate.score = probability * class_probability * (1 + precise) / 2
+
+
+@internal_kernel
+def estimate_block(workspace: Workspace, slot_indices: NDArray[np.int32], frame_count: int) -> None:
+    """Apply the sums of at most LANE_COUNT slots, and update their estimates and memories."""
     table, memories, recording = workspace.table, workspace.memories, workspace.recording
     networks, lanes = workspace.networks, get_block_rows(0, len(slot_indices))
     frame, parameters = table.counters[0].frame, table.parameters[0]
@@ -230,22 +242,13 @@ def estimate_block(workspace: Workspace, slot_indices: NDArray[np.int32], frame_
     memory = load_rows(memories, indices, MEMORY_WIDTH)
     for column in range(MEMORY_WIDTH):
         memory[column] = select_lanes(features.is_new > 0, 0.0, memory[column])
-    estimate, output = slot.estimate, allocate_records(OUTPUT_DTYPE)
+    output = allocate_records(OUTPUT_DTYPE)
     apply_slot_network(networks, view_columns(features), memory, view_columns(output))
     _estimate_motion(slot, baseline, output)
-    class_probability = _estimate_class(slot, sums, baseline, output, parameters)
+    if not parameters.reads_detections:
+        _estimate_score(slot, features, baseline, output, frame)
     _mark_placeholder_heading(slot, parameters)
-    existence_floor, score_floor = _compute_camera_floors(slot, features)
-    log_odds = max(baseline.existence_log_odds + output.existence_log_odds, existence_floor)
-    log_odds = max(log_odds, _compute_coasting_floor(slot, frame))
-    log_odds = min(log_odds, (_MAX_MISSED_DETECTIONS - slot.missed_detections) / 2)
-    penalty = _compute_duplicate_penalty(features.context)
-    log_odds = enforce_existence(log_odds, penalty, slot, sums, features, parameters)
-    estimate.existence = compute_probability(log_odds)
-    precise = compute_probability(PRECISE_BASE_LOG_ODDS + output.precise_log_odds)
     estimate_size(slot)
-    probability = max(estimate.existence, compute_probability(score_floor))
-    estimate.score = probability * class_probability * (1 + precise) / 2
     store_block(table.slots, indices, slot)
     store_block(memories, indices, memory)
     if len(recording.features):

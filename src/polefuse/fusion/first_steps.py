@@ -10,7 +10,16 @@ from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.geometry import rotate_vector
 from polefuse.fusion.innovations import predict_position
 from polefuse.fusion.links import find_link, get_link
-from polefuse.fusion.slots import ENTRY, NO_LINK, VX, VY, Record, SlotTable, count_frames
+from polefuse.fusion.slots import (
+    ENTRY,
+    LIKELY_LOG_ODDS,
+    NO_LINK,
+    VX,
+    VY,
+    Record,
+    SlotTable,
+    count_frames,
+)
 from polefuse.fusion.tokens import MAX_VARIANCE
 from polefuse.jit import internal_kernel
 
@@ -32,7 +41,7 @@ _MAX_ACROSS_SHARE: Final = 0.5
 def lacks_velocity(slot: Record) -> bool:
     """Return whether the slot is probably real, and its tokens have not shown its velocity yet."""
     variance = slot.covariance[ENTRY[VX, VX]] + slot.covariance[ENTRY[VY, VY]]
-    return bool((variance > _MIN_UNKNOWN_M2_S2) & (slot.existence_votes > 0))
+    return bool((variance > _MIN_UNKNOWN_M2_S2) & (slot.mean_log_odds > LIKELY_LOG_ODDS))
 
 
 @internal_kernel

@@ -27,7 +27,6 @@ from polefuse.fusion.pair_features import (
 from polefuse.fusion.pair_history import inherit_history
 from polefuse.fusion.publication import MIN_HAZARD_SCORE
 from polefuse.fusion.slots import Record, RecordArray, SlotTable
-from polefuse.fusion.unanimity import MIN_PROVEN_VOTES, compute_score_ceiling
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows
 from polefuse.simd.blocks import (
@@ -64,8 +63,6 @@ _MIN_CORRECTION: Final = -3.0
 _MIN_CERTAIN_BASELINE: Final = 0.8
 # That a possible delayed copy is a second vehicle. Such a score holds an alarm but starts none.
 _DISTINCT_PROBABILITY: Final = 0.3
-_OBSTACLE_EXISTENCE: Final = 0.98
-_OBSTACLE_SCORE: Final = 0.9
 
 
 @internal_kernel
@@ -120,20 +117,6 @@ def _align_unknown_axis(first: Block, second: Block) -> None:
     other.heading_sigma_rad = select_lanes(
         is_unknown, vehicle.heading_sigma_rad, other.heading_sigma_rad
     )
-
-
-@internal_kernel
-def _raise_obstacle_existence(table: SlotTable, indices: Vector, estimate: Block) -> None:
-    """Treat a slow slot that detections keep confirming as real, in a copy of its estimate.
-
-    The slot network takes a standing object of one pole for clutter, which would prevent an alarm.
-    """
-    slot = load_fields(table.slots, indices, "existence_votes", "is_confirmed")
-    is_real = (slot.is_confirmed > 0) & (slot.existence_votes > MIN_PROVEN_VOTES)
-    # A confirmed slot has a lower existence only if it may be a duplicate.
-    is_real &= (estimate.existence > 0.5) & (get_speed(estimate) < _MIN_CANDIDATE_SPEED_M_S)
-    estimate.existence = max(estimate.existence, is_real * _OBSTACLE_EXISTENCE)
-    estimate.score = max(estimate.score, is_real * _OBSTACLE_SCORE)
 
 
 @internal_kernel
@@ -258,8 +241,6 @@ def score_pairs(
         first = load_fields(slots, block.vehicle_index, "birth_frame", "state")
         second = load_fields(slots, block.other_index, "birth_frame", "state")
         _align_unknown_axis(first, second)
-        if table.parameters[0].reads_detections:
-            _raise_obstacle_existence(table, block.other_index, second.estimate)
         _preview_gaps(features, first, second)
         describe_pairs(features, block, first, second, samples, table.counters[0].frame)
         block.is_kept = (block.baseline > _MIN_BASELINE) | _is_converging(features)
@@ -276,12 +257,10 @@ def score_pairs(
         members = pair.vehicle_index, pair.other_index
         if pair.score >= MIN_HAZARD_SCORE and may_be_delayed_copy(table, *members):
             pair.score *= _DISTINCT_PROBABILITY
-        ceiling = min(
-            compute_score_ceiling(table, np.int64(pair.vehicle_index).item()),
-            compute_score_ceiling(table, np.int64(pair.other_index).item()),
-        )
+        vehicle, other = slots[pair.vehicle_index].estimate, slots[pair.other_index].estimate
+        score = min(vehicle.score, other.score)
         # A member that is published as doubtful holds an alarm, but starts none.
-        pair.score, is_eligible = min(pair.score, ceiling), pair.is_alarm or ceiling == 1
+        is_eligible = pair.is_alarm or score >= 0.5 or not table.parameters[0].reads_detections
         pair.is_alarm = is_eligible and decide_alarm(pair) and not may_be_duplicate(pair)
         hazard_count += pair.score >= MIN_HAZARD_SCORE
         for slot in (slots[pair.vehicle_index], slots[pair.other_index]):

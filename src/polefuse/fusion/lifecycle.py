@@ -23,6 +23,7 @@ from polefuse.fusion.slots import (
     CLASS_PRIOR,
     ENTRY,
     HEADING,
+    NO_CLASS,
     VX,
     VY,
     YAW_RATE,
@@ -107,11 +108,12 @@ def create_slot(
     clear_record(table.sums[index])
     slot.is_active, slot.cosine, slot.heading_variance = True, 1.0, UNKNOWN_HEADING_VARIANCE
     slot.birth_frame = slot.update_frame = slot.alive_frame = counters.frame
-    slot.estimate_frame = slot.heading_frame = slot.distinct_frame = counters.frame
+    slot.estimate_frame = slot.heading_frame = counters.frame
     slot.state[X] = slot.birth_xy_m[0] = slot.estimate.x_m = x_m
     slot.state[Y] = slot.birth_xy_m[1] = slot.estimate.y_m = y_m
     slot.trailing_xy_m[0], slot.trailing_xy_m[1] = x_m, y_m
     slot.intersection_row, slot.centre_distance_m = row, distance_m
+    slot.duplicate_index, slot.hidden_class_index = NO_SLOT, NO_CLASS
     slot.object_id = counters.next_object_id  # modulo 2 ** 32
     counters.next_object_id += REPLICA_COUNT
     counters.slot_limit = max(counters.slot_limit, index + 1)
@@ -127,6 +129,7 @@ def create_token_slot(table: SlotTable, grid: SlotGrid, token: Record) -> int:
     slot = table.slots[index]
     estimate, covariance = slot.estimate, slot.covariance
     estimate.existence = _BIRTH_EXISTENCE
+    slot.mean_log_odds = token.objectness + table.parameters[0].object_log_odds
     estimate.cosine, estimate.sine = math.cos(token.heading_rad), math.sin(token.heading_rad)
     for class_index in range(CLASS_COUNT):
         probability = CLASS_PRIOR[class_index] * token.class_ratios[class_index]

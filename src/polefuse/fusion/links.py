@@ -20,15 +20,6 @@ from polefuse.simd.vectors import Value, find_lowest_bit, pack_mask
 
 # Every use of a link treats this age like an infinite one.
 MAX_LINK_AGE: Final = 1000
-# A pole reports a slot until it has missed it in this many images, or is silent for these frames.
-_MAX_MISSED_IMAGES: Final = 2.5
-MAX_SILENT_LINK_FRAMES: Final = 10
-# Above this missed_share, three misses in a row are common, so a fourth is required.
-_FREQUENT_MISS_SHARE: Final = 0.1
-_MISSED_SHARE_GAIN: Final = 0.06  # per image
-# image_balance rises while over two thirds of the pole's images contain the slot.
-_MISSED_IMAGE_WEIGHT: Final = 2.0
-_MAX_IMAGE_BALANCE: Final = 16.0
 
 
 @internal_kernel
@@ -57,48 +48,16 @@ def prefetch_links(links: RecordArray, slot_index: int) -> None:
 
 
 @internal_kernel
-def compute_image_balance(link: Record) -> float:
-    """Return the link's image_balance, including the misses since its alive_frame."""
-    return float(link.image_balance - _MISSED_IMAGE_WEIGHT * link.missed_frames)
-
-
-@internal_kernel
 def record_sighting(link: Record, frame: int) -> None:
     """Record that a token or a summary shows the link's candidate in frame."""
-    balance = compute_image_balance(link) + 1
-    link.image_balance = min(max(balance, -_MAX_IMAGE_BALANCE), _MAX_IMAGE_BALANCE)
-    missed_share = link.missed_share + _MISSED_SHARE_GAIN * link.missed_frames
-    link.missed_share = missed_share / (1 + _MISSED_SHARE_GAIN * (link.missed_frames + 1))
     link.alive_frame, link.missed_frames = frame, 0.0
 
 
 @internal_kernel
 def record_sensor(link: Record, sensor_index: int, frame: int) -> None:
-    """Record a sensor's token in frame.
-
-    joint_balance rises while over two thirds of the link's frames have tokens of all sensors.
-    """
-    if link.frame != frame and link.sensor_mask:
-        is_joint = link.sensor_mask == (1 << SENSORS_PER_POLE) - 1
-        balance = link.joint_balance + (1.0 if is_joint else -_MISSED_IMAGE_WEIGHT)
-        link.joint_balance = min(max(balance, -_MAX_IMAGE_BALANCE), _MAX_IMAGE_BALANCE)
-        link.sensor_mask = 0
-    link.sensor_mask |= 1 << sensor_index
+    """Record a sensor's token in frame."""
+    link.sensor_mask = link.sensor_mask * (link.frame == frame) | 1 << sensor_index
     link.frame = frame
-
-
-@internal_kernel
-def has_lost_candidate(link: Record) -> bool:
-    """Return whether the link's pole has missed its slot in too many images for chance."""
-    is_unreliable = link.missed_share > _FREQUENT_MISS_SHARE
-    return bool(link.missed_frames >= _MAX_MISSED_IMAGES + is_unreliable)
-
-
-@internal_kernel
-def is_reporting(link: Record, frame: int) -> bool:
-    """Return whether the link's pole still reports its slot."""
-    is_recent = count_frames(link.alive_frame, frame) <= MAX_SILENT_LINK_FRAMES
-    return bool(is_recent and not has_lost_candidate(link))
 
 
 @internal_kernel
@@ -116,15 +75,10 @@ def add_link(table: SlotTable, slot_index: int, pole_row: int) -> int:
     slot.link_pole_rows[link_index] = pole_row
     link = get_link(table.links, slot_index, link_index)
     link.first_frame, link.modality_mask, link.sensor_mask = frame, 0, 0
-    link.image_balance = link.joint_balance = link.mean_log_odds = 0.0
-    link.missed_frames = link.missed_share = 0.0
-    link.label_frame = link.relabel_frame = frame - MAX_LINK_AGE
-    link.split_frame = link.apart_frame = frame - MAX_LINK_AGE
-    link.label_count, link.mean_residual_m, link.mean_square_residual_m2 = 0, 0j, 0.0
+    link.missed_frames = 0.0
     for sensor_index in range(SENSORS_PER_POLE):
         track: Record = table.sensor_tracks[get_track_row(slot_index, link_index, sensor_index)]
         clear_record(track)
-        link.vote_balances[sensor_index] = link.sensor_label_counts[sensor_index] = 0
         track.frame = frame - MAX_LINK_AGE
     return int(link_index)
 

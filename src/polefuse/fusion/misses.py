@@ -11,7 +11,6 @@ from polefuse.fusion.interface import Coverage
 from polefuse.fusion.links import find_link, get_link, record_sighting
 from polefuse.fusion.poles import get_visibility, read_coverage
 from polefuse.fusion.slots import NO_LINK, Record, RecordArray, SlotTable, X, Y, count_frames
-from polefuse.fusion.unanimity import check_reports
 from polefuse.fusion.workspace import NO_POLE, Workspace
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import prefetch_rows
@@ -139,7 +138,6 @@ def describe_misses(context: Record, workspace: Workspace, index: int, coverage:
     context.age = math.sqrt(min(count_frames(slot.birth_frame, frame), MAX_AGE_FRAMES)) / 4
     context.pole_count = min(slot.link_count, 4) / 2
     _describe_links(context, table, index, poles, coverage)
-    check_reports(table, index, poles)
     for column in range(own_pole_rows.shape[1]):
         row = own_pole_rows[slot.intersection_row, column]
         if row == NO_POLE:

@@ -6,15 +6,11 @@ from typing import Final
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import compress_value, rotate_vector
 from polefuse.fusion.grid import SlotGrid, find_neighbours
-from polefuse.fusion.lanes import MIN_LANE_WIDTH_M
-from polefuse.fusion.links import count_shared_poles, find_link
+from polefuse.fusion.links import count_shared_poles
 from polefuse.fusion.motion import TRAILING_DISTANCE_M
 from polefuse.fusion.pair_features import get_motor_probability
-from polefuse.fusion.second_slots import check_second_slot
-from polefuse.fusion.separation import update_separation
 from polefuse.fusion.slots import (
     ENTRY,
-    NO_LINK,
     VX,
     VY,
     Record,
@@ -23,7 +19,6 @@ from polefuse.fusion.slots import (
     Y,
     count_frames,
 )
-from polefuse.fusion.unanimity import has_other_label, has_recent_label
 from polefuse.jit import internal_kernel
 
 _NEIGHBOUR_RADIUS_M: Final = 8.0
@@ -33,15 +28,10 @@ _DUPLICATE_RADIUS_M: Final = 3.0
 _MAX_DUPLICATE_BODY_DISTANCE: Final = 1.2
 _MIN_DUPLICATE_PROBABILITY: Final = 0.08
 _MIN_DUPLICATE_EVIDENCE: Final = -40.0
-# With more evidence of being a duplicate, a slot's tokens report the stronger slot's object.
-_MAX_DISTINCT_EVIDENCE: Final = 2.0
 # Two road users side by side are at least this many of their mean widths apart.
 _MIN_SPACING_WIDTHS: Final = 1.2
 # Unlike a shared view, a distance lowers the evidence only to this.
 _MIN_DISTANCE_EVIDENCE: Final = -8.0
-# A pedestrian and another class are one object within this distance, beyond their uncertainty.
-_MISLABEL_DISTANCE_M: Final = 0.5
-_MISLABEL_WEIGHT: Final = 2.0
 _IMAGE_PERIOD_FRAMES: Final = 6  # of the slowest sensor, with jitter
 _PARALLEL_SINE: Final = 0.25
 
@@ -75,17 +65,6 @@ def _is_duplicate_vehicle(slot: Record, other: Record) -> bool:
 
 
 @internal_kernel
-def _has_relabelling_pole(table: SlotTable, first_index: int, second_index: int) -> bool:
-    """Return whether one pole has recently reported each slot with that slot's own label."""
-    first, has_pole = table.slots[first_index], False
-    for first_link in range(first.link_count):
-        second_link = find_link(table.slots[second_index], first.link_pole_rows[first_link])
-        if second_link != NO_LINK and has_recent_label(table, first_index, first_link):
-            has_pole |= has_recent_label(table, second_index, second_link)
-    return has_pole
-
-
-@internal_kernel
 def _compute_similarity(slot: Record, other: Record) -> float:
     """Return the probability that both slots have the same class."""
     similarity = 0.0
@@ -101,22 +80,7 @@ def _weigh_single_view(table: SlotTable, index: int, primary_index: int) -> floa
     slot, primary, parameters = table.slots[index], table.slots[primary_index], table.parameters[0]
     offset_m2 = (slot.state[X] - primary.state[X]) ** 2 + (slot.state[Y] - primary.state[Y]) ** 2
     scale_m2 = parameters.duplicate_distance_m**2 + 4 * slot.bias_variance_m2
-    is_pedestrian = slot.estimate.class_probabilities[PEDESTRIAN] > 0.5
-    if has_other_label(primary, is_pedestrian, parameters):
-        indices = (index, primary_index) if is_pedestrian else (primary_index, index)
-        if update_separation(table, *indices):
-            return -1.0
-        # A slot that takes only mislabelled tokens has too few for a useful velocity.
-        variance_m2 = 0.0
-        for entry in (ENTRY[X, X], ENTRY[Y, Y]):
-            variance_m2 += slot.covariance[entry] + primary.covariance[entry]
-        is_near = offset_m2 < _MISLABEL_DISTANCE_M**2 + variance_m2
-        if is_near or _has_relabelling_pole(table, index, primary_index):
-            return float(_MISLABEL_WEIGHT / (1 + (offset_m2 / (scale_m2 + variance_m2)) ** 2))
-        return -1.0
     min_spacing_m = _MIN_SPACING_WIDTHS * (slot.estimate.width_m + primary.estimate.width_m) / 2
-    if parameters.reads_detections and primary.has_axis:
-        min_spacing_m = min(min_spacing_m, MIN_LANE_WIDTH_M)
     margin = parameters.duplicate_view_margin * (offset_m2 > min_spacing_m**2)
     for component in (VX, VY):  # a difference of 1 m/s counts like 1 m
         offset_m2 += (slot.state[component] - primary.state[component]) ** 2
@@ -195,9 +159,6 @@ def relate_slot(context: Record, table: SlotTable, grid: SlotGrid, index: int) -
             nearest_index, largest_proximity = other_index, proximity
     if nearest_index != index:
         context.shared_pole_count = count_shared_poles(table, index, nearest_index) / 2
-    if primary_index != index and slot.is_active:
+    if primary_index != index and slot.is_active and not table.parameters[0].reads_detections:
         _check_duplicate(table, index, primary_index)
-        table.sums[index].is_reported *= slot.duplicate_evidence < _MAX_DISTINCT_EVIDENCE
         context.duplicate_evidence = compress_value(slot.duplicate_evidence) / 4
-    if table.parameters[0].reads_detections:
-        check_second_slot(table, grid, index, context.absent_count > 0)

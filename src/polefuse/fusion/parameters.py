@@ -14,6 +14,9 @@ from polefuse.fusion.slots import RecordArray
 # The meaning of fusion.json. Release 0.1 wrote no version.
 FORMAT_VERSION: Final = 2
 
+# Release 0.3 wrote these into the filter of a fitted bundle. They have no successor.
+_RETIRED_NAMES: Final = {"confirmation_votes", "label_votes", "negative_token_weight"}
+
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e6)]
 LogOdds = Annotated[float, msgspec.Meta(ge=-20, le=20)]
 Fraction = Annotated[float, msgspec.Meta(ge=0, lt=1)]
@@ -92,21 +95,15 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     speed_mismatch_ratio: Positive = 0.01
     class_mismatch_ratio: Positive = 0.02
 
-    # Whether the tokens are detections. It enables noise_floor.py and third_steps.py.
+    # Whether the tokens are detections. It enables existence/, noise_floor.py and third_steps.py.
     reads_detections: bool = False
     # The log-odds of a real object for a token whose objectness is 0. It defaults to the bundle's.
     object_log_odds: LogOdds = 0.0
     # Added to each token's objectness, which the networks read as a log-likelihood ratio.
     objectness_offset: LogOdds = 0.0
-    # The votes that confirm a slot of one pole against the network, and that fix its class. A
-    # sensor casts 0.6 votes a second, or more with a high objectness. See unanimity.py.
-    confirmation_votes: Positive = 15.0
-    label_votes: Positive = 4.0
-    # Other sensors cannot outvote one that has more than this many positive tokens per negative.
-    negative_token_weight: Annotated[int, msgspec.Meta(ge=1, le=100)] = 3
 
-    # A slot is a duplicate of its neighbour once poles have seen only one of the two this many
-    # times. Each time that a pole sees both cancels shared_view_weight of them.
+    # With feature tokens, a slot is a duplicate once poles have seen only it or its neighbour this
+    # many times. Each time that a pole sees both cancels shared_view_weight of them.
     duplicate_view_count: Positive = 20.0
     shared_view_weight: Positive = 5.0
     # Such a view counts half if the two are this far apart, beyond their own uncertainty.
@@ -126,7 +123,7 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     published_variance_floor_m2: Annotated[float, msgspec.Meta(ge=0, le=100)] = 0.0
     # A latency that all poles share cannot be observed, and displaces objects along their velocity.
     published_latency_sigma_s: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.055
-    # Above 0, a published score includes the filter's probability of an error below this distance.
+    # Above 0, scores over 0.5 rank objects by the probability of an error below this distance.
     # On detection lists, whose errors the slot network was not fitted to, that gains 1 to 2 points
     # of AP at 0.5 m (journal/recordings.md). Otherwise it would repeat the network's own estimate.
     published_score_distance_m: Annotated[float, msgspec.Meta(ge=0, le=100)] = 0.0
@@ -177,11 +174,9 @@ def _read_shipped_parameters() -> Mapping[str, Any]:
 def _derive_filter_defaults(bundle: ModelBundle) -> dict[str, float]:
     defaults = {"object_log_odds": bundle.object_log_odds}
     if bundle.sensor_parameters:
-        # A detector has already decided what is an object and of which class, so a score over 0.5
-        # is evidence for the object, and a few images suffice.
-        defaults["objectness_offset"] = bundle.object_log_odds
-        defaults |= {"confirmation_votes": 1.15, "label_votes": 0.9}
-        defaults |= {"negative_token_weight": 1, "reads_detections": True}
+        # The slot network reads a detection's log-odds, and not their ratio to the prior.
+        defaults |= {"objectness_offset": bundle.object_log_odds, "reads_detections": True}
+        defaults["resting_period_frames"] = 2.0  # only positions may show a start
     return defaults
 
 
@@ -199,5 +194,7 @@ def select_fusion_parameters(bundle: ModelBundle) -> Mapping[str, Any]:
         raise InputError(
             f"the bundle's fusion.json has format_version {version!r}, expected {FORMAT_VERSION}"
         )
+    if isinstance(values := overrides.get("filter"), dict):
+        overrides["filter"] = {name: values[name] for name in values.keys() - _RETIRED_NAMES}
     defaults = {"filter": _derive_filter_defaults(bundle)}
     return _merge_sections(_merge_sections(_read_shipped_parameters(), defaults), overrides)

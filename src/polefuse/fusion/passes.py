@@ -30,7 +30,6 @@ from polefuse.fusion.publication import (
     select_objects,
 )
 from polefuse.fusion.slots import RecordArray
-from polefuse.fusion.step_confirmation import defer_confirmations
 from polefuse.fusion.third_steps import correct_steps, record_steps
 from polefuse.fusion.tokens import NO_TRACK, Batch, convert_block, sort_tokens
 from polefuse.fusion.update import sum_block
@@ -51,7 +50,6 @@ def _associate_detections(workspace: Workspace, pole_row: int) -> None:
         apply_noise_floor(pole, token)
     correct_steps(workspace.step_histories[pole_row], table, workspace.grid, tokens)
     associate_pole(workspace, pole)
-    defer_confirmations(table, tokens)
     record_steps(workspace.step_histories[pole_row], table, tokens)
     for token in tokens:
         update_noise_floor(table, pole, token)

@@ -6,10 +6,10 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import CYCLIST, PEDESTRIAN, SCORED_RADIUS_M
+from polefuse.constants import CLASS_COUNT, CYCLIST, PEDESTRIAN, SCORED_RADIUS_M
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
-from polefuse.fusion.slots import Record, RecordArray, SlotTable
-from polefuse.fusion.unanimity import MIN_CONFIRMED_SCORE, compute_score_ceiling
+from polefuse.fusion.interface import NO_SLOT
+from polefuse.fusion.slots import NO_CLASS, Record, RecordArray, SlotTable
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.tables import (
     NO_ALTERNATIVE_CLASS,
@@ -26,8 +26,7 @@ from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, pack_mask
 PUBLISHED_RADIUS_M: Final = 41.0
 MIN_OBJECT_SCORE: Final = 0.03
 MIN_HAZARD_SCORE: Final = 0.01
-# This share of a confirmed object's own score is added to its floor, which keeps their order.
-_RANKING_SHARE: Final = 0.1
+_MIN_ALTERNATIVE_PROBABILITY: Final = 0.2
 _NO_ROW: Final = -1
 
 
@@ -44,8 +43,7 @@ def select_objects(
         candidates[end], x_m[end], y_m[end] = index, slot.estimate.x_m, slot.estimate.y_m
         diagonal_m = math.sqrt(slot.estimate.length_m**2 + slot.estimate.width_m**2)
         radii_m[end] = max(PUBLISHED_RADIUS_M, SCORED_RADIUS_M + diagonal_m / 2)
-        is_listed = (slot.estimate.score >= MIN_OBJECT_SCORE) | (slot.is_confirmed != 0)
-        candidate_count += slot.is_active & is_listed
+        candidate_count += slot.is_active & (slot.estimate.score >= MIN_OBJECT_SCORE)
     store_vector(x_m, candidate_count, math.inf)
     store_vector(radii_m, candidate_count, 0.0)
     offsets = np.empty(result_count + 1, np.int64)
@@ -66,11 +64,28 @@ def select_objects(
 
 @internal_kernel
 def _discount_score(estimate: Record, distance_m: float) -> float:
-    """Return the score times P(error < distance_m), for Student's t with 2 degrees of freedom."""
-    if distance_m == 0:
+    """Return the score, whose part above 0.5 is multiplied by P(error < distance_m).
+
+    That ranks objects by their precision, and changes no decision at the threshold of 0.5. The
+    error has Student's t distribution with 2 degrees of freedom.
+    """
+    if distance_m == 0 or estimate.score <= 0.5:
         return float(estimate.score)
     variance_m2 = estimate.along_sigma_m**2 + estimate.across_sigma_m**2
-    return float(max(estimate.score / (1 + variance_m2 / distance_m**2), MIN_OBJECT_SCORE))
+    return float(0.5 + (estimate.score - 0.5) / (1 + variance_m2 / distance_m**2))
+
+
+@internal_kernel
+def _find_alternative_class(slot: Record) -> int:
+    """Return the class that the slot may hide, or its second class if that is probable enough."""
+    estimate, alternative_index = slot.estimate, NO_ALTERNATIVE_CLASS
+    probability = _MIN_ALTERNATIVE_PROBABILITY
+    for index in range(CLASS_COUNT):
+        if index != estimate.class_index and estimate.class_probabilities[index] > probability:
+            alternative_index, probability = index, estimate.class_probabilities[index]
+    return (
+        alternative_index if slot.hidden_class_index == NO_CLASS else int(slot.hidden_class_index)
+    )
 
 
 @internal_kernel
@@ -87,11 +102,12 @@ def _fill_objects(
             slot = slots[slot_indices[row]]
             estimate = slot.estimate
             objects.object_ids[row] = slot.object_id
-            score = _discount_score(estimate, parameters.published_score_distance_m)
-            floor = slot.is_confirmed * (MIN_CONFIRMED_SCORE + _RANKING_SHARE * score)
-            ceiling = compute_score_ceiling(table, np.int64(slot_indices[row]).item())
-            objects.scores[row] = min(max(score, floor), ceiling)
+            objects.scores[row] = _discount_score(estimate, parameters.published_score_distance_m)
             objects.class_indices[row] = estimate.class_index
+            objects.alternative_class_indices[row] = _find_alternative_class(slot)
+            has_duplicate = slot.duplicate_index != NO_SLOT
+            duplicate_id = np.int64(slots[max(slot.duplicate_index, 0)].object_id)
+            objects.duplicate_ids[row] = duplicate_id if has_duplicate else NO_DUPLICATE
             objects.position_xy_m[row, 0] = estimate.x_m - centres_xy_m[0, intersection_row]
             objects.position_xy_m[row, 1] = estimate.y_m - centres_xy_m[1, intersection_row]
             objects.velocity_xy_m_s[row, 0] = estimate.vx_m_s
@@ -126,8 +142,8 @@ def build_object_table(
         heading_rad=np.empty(count, np.float32),
         size_m=np.empty((count, 2), np.float32),
         position_covariance_m2=np.empty((count, 3), np.float32),
-        duplicate_ids=np.full(count, NO_DUPLICATE, np.int64),
-        alternative_class_indices=np.full(count, NO_ALTERNATIVE_CLASS, np.int8),
+        duplicate_ids=np.empty(count, np.int64),
+        alternative_class_indices=np.empty(count, np.int8),
     )
     _fill_objects(table, slot_indices, centres_xy_m, objects)
     return objects

@@ -11,6 +11,9 @@ from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.calibration.sector_calibration import SectorCalibration
+from polefuse.fusion.existence.model import update_beliefs
+from polefuse.fusion.existence.parameters import read_existence_parameters
+from polefuse.fusion.existence.state import allocate_state
 from polefuse.fusion.interface import Coverage, FusedFrame, PoleHealth, SlotView
 from polefuse.fusion.lifecycle import advance_slots
 from polefuse.fusion.networks import decode_networks
@@ -20,9 +23,7 @@ from polefuse.fusion.pair_history import MAX_HISTORY_GAP_FRAMES, PAIR_DTYPE, con
 from polefuse.fusion.parameters import read_filter_parameters, select_fusion_parameters
 from polefuse.fusion.passes import estimate_slots, measure_batch, publish_frame
 from polefuse.fusion.seeding import seed_objects
-from polefuse.fusion.slots import (
-    RecordArray,
-)
+from polefuse.fusion.slots import LIKELY_LOG_ODDS, MAX_LINKS, SENSORS_PER_POLE, RecordArray
 from polefuse.fusion.unsent_objects import mark_unsent_objects
 from polefuse.fusion.vehicle_boxes.correction import BoxCorrector
 from polefuse.fusion.view import fill_slot_view
@@ -71,6 +72,12 @@ class SectorFusion:
         self._counters = self.table.counters[0]
         self.object_ids = ObjectIds(self.table, layout.intersection_count)
         self._is_view_current = True
+        self._reads_detections = bool(parameters[0]["reads_detections"])
+        self.existence = allocate_state(
+            layout.pole_count * self._reads_detections,
+            self.slot_count * self._reads_detections,
+            read_existence_parameters(sections.get("existence", {})),
+        )
         priors = sections.get("calibration", {})
         self.calibration = SectorCalibration(
             layout, priors, workspace.poles, self._reference, self.origin_xy_m
@@ -124,15 +131,22 @@ class SectorFusion:
         corrector = self.box_corrector
         return scatters_m, corrector.get_jitters_s() if corrector else np.zeros(len(poles))
 
+    def compute_link_residuals_m(self) -> NDArray[np.complex128]:
+        """Return [slot, link]: the mean offset of the pole's detections from the slot, or 0."""
+        pole_rows, views = self.table.slots["link_pole_rows"][:, :MAX_LINKS], self.existence.views
+        if not self._reads_detections:
+            return np.zeros(pole_rows.shape, np.complex128)
+        is_used = np.arange(views.shape[1]) < self.existence.beliefs["view_count"][:, None]
+        is_own = views["sensor_row"][:, None] // SENSORS_PER_POLE == pole_rows[:, :, None]
+        weights = is_own * (is_used * views["residual_count"])[:, None]
+        totals_m = (weights * views["mean_residual_m"][:, None]).sum(axis=2)
+        return np.asarray(totals_m / np.maximum(weights.sum(axis=2), 1), np.complex128)
+
     def find_unconfirmed(self) -> NDArray[np.bool_]:
-        """Return, per intersection, whether a slot with positive votes still has a low score."""
+        """Return, per intersection, whether a slot with likely tokens still has a low score."""
         slots = self.table.slots[: self._counters["slot_limit"]]
-        is_pending = slots["is_active"] & (slots["existence_votes"] > 0)
-        is_pending &= slots["is_confirmed"] == 0
+        is_pending = slots["is_active"] & (slots["mean_log_odds"] > LIKELY_LOG_ODDS)
         is_pending &= slots["estimate"]["score"] < _CERTAIN_SCORE
-        is_pending |= slots["is_active"] & (
-            slots["is_second_slot"] * slots["distinct_evidence"] > 0
-        )
         return np.isin(np.arange(self._intersection_count), slots["intersection_row"][is_pending])
 
     def fuse_frame(
@@ -178,6 +192,8 @@ class SectorFusion:
             reference, frame, frame_count, batch, coverage, view_ages_s, token_lags_s
         )
         self.newest_frame, self._is_view_current = frame, False
+        if self._reads_detections:
+            update_beliefs(reference, self.existence, coverage)
         estimate_slots(reference, coverage, frame_count)
         is_recent = frame - self._pair_frame <= MAX_HISTORY_GAP_FRAMES
         fused, self.pairs, self.pair_features = publish_frame(

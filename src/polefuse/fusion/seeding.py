@@ -17,10 +17,8 @@ from polefuse.fusion.motion import (
     initialize_modes,
     project_variance,
 )
-from polefuse.fusion.second_slots import MAX_DISTINCT_EVIDENCE
 from polefuse.fusion.sizes import seed_size
 from polefuse.fusion.slots import ENTRY, HEADING, MODE_COUNT, VX, VY, Record, SlotTable, X, Y
-from polefuse.fusion.unanimity import seed_votes
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.tables import ObjectTable
 
@@ -39,7 +37,7 @@ _MAX_CORRELATION: Final = 0.95  # a stored one may be rounded to 1
 @internal_kernel
 def _seed_evidence(slot: Record, class_index: int, score: float, heading_rad: float) -> None:
     slot.seed_score = slot.estimate.existence = score
-    slot.distinct_evidence = MAX_DISTINCT_EVIDENCE * (score >= 0.5)
+    slot.mean_log_odds = math.log((score + 1e-3) / (1.001 - score))
     slot.evidence.classes[class_index] = _CLASS_EVIDENCE * score
     slot.estimate.class_index = class_index
     slot.evidence.camera_weight = _CAMERA_WEIGHT * score
@@ -114,7 +112,6 @@ def seed_objects(
             # A detection need not have a heading, so the filter waits for a token to measure it.
             if is_slow and table.parameters[0].reads_detections:
                 slot.heading_variance = UNKNOWN_HEADING_VARIANCE
-            seed_votes(slot, objects.class_indices[row], score, table.parameters[0])
             seed_size(slot, objects.size_m[row, 0], objects.size_m[row, 1])
             _seed_modes(table, slot_index)
             _seed_estimate(slot)

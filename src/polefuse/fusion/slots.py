@@ -49,9 +49,12 @@ assert PROBABILITY_COLUMN + MODE_COUNT <= MODE_ROW_WIDTH
 
 MAX_LINKS: Final = 8
 NO_LINK: Final = -1
+NO_CLASS: Final = -1
 # A pole may report an object once with its camera, alone or merged with radar, and once with its
 # radar alone.
 SENSORS_PER_POLE: Final = 2
+# A token from these log-odds is likelier real than false, with a margin for quantization.
+LIKELY_LOG_ODDS: Final = -0.2
 # The class frequencies that the networks' corrections are relative to.
 CLASS_PRIOR: Final = np.array([0.45, 0.06, 0.04, 0.1, 0.35])
 
@@ -69,22 +72,6 @@ LINK_DTYPE: Final = np.dtype(
         ("modality_mask", np.int8),  # of all its tokens
         ("sensor_mask", np.int8),  # bit i is set if sensor_index i had a token in `frame`
         ("missed_frames", np.float32),  # expected count since alive_frame
-        ("vote_balances", np.int16, SENSORS_PER_POLE),  # see unanimity.record_votes
-        ("label_frame", np.int32),  # of the newest token without another label than the slot's
-        ("image_balance", np.float32),  # see links.record_sighting
-        ("missed_share", np.float32),  # of its recent images, up to alive_frame
-        ("joint_balance", np.float32),  # see links.record_sensor
-        ("mean_log_odds", np.float32),  # of a real object; a moving average over its tokens
-        # See separation.py. The means are over label_count tokens since relabel_frame.
-        *((name, np.int32) for name in ("relabel_frame", "split_frame", "apart_frame")),
-        *((name, np.int16) for name in ("label_index", "label_count")),
-        ("mean_residual_m", np.complex64),
-        ("mean_square_residual_m2", np.float32),
-        # By sensor: its newest label, and the mean residual of its tokens since that label began.
-        ("sensor_labels", np.int16, SENSORS_PER_POLE),
-        ("sensor_label_counts", np.int16, SENSORS_PER_POLE),
-        ("sensor_residuals_m", np.complex64, SENSORS_PER_POLE),
-        ("sensor_variances_m2", np.float32, SENSORS_PER_POLE),  # of that mean
     ]
 )
 
@@ -198,10 +185,7 @@ SUM_DTYPE: Final = np.dtype(
         *((name, np.float32, 2) for name in ("size_precisions", "weighted_log_sizes")),
         ("heading_count", np.float32),
         ("step_excess", np.float32),  # how much more than expected the sensor's error changed
-        # See unanimity.py. is_reported is not a sum: it is set just before the estimate.
-        *((name, np.float32) for name in ("existence_votes", "is_reported")),
-        ("class_votes", np.float32, CLASS_COUNT),
-        ("negative_votes", np.float32),
+        ("padding", np.float32, 8),
     ]
 )
 SUM_WIDTH: Final = SUM_DTYPE.itemsize // 4
@@ -247,20 +231,17 @@ SLOT_DTYPE: Final = np.dtype(
         ("duplicate_evidence", np.float32),
         # Expected detections by cameras that are known to face the slot and have never seen it.
         ("contradictions", np.float32),
-        # See unanimity.py.
-        *((name, np.float32) for name in ("existence_votes", "label_votes")),
-        *((name, np.int32) for name in ("is_confirmed", "label_index")),
+        ("mean_log_odds", np.float32),  # of a real object; a moving average over its tokens
         # A point that the slot pulls behind it, like a rear axle. See motion.py.
         ("trailing_xy_m", np.float32, 2),
         ("peak_speed_m_s", np.float32),  # a decaying maximum of its speed
-        ("class_votes", np.float32, CLASS_COUNT),  # with detections, the recent ones
         ("has_axis", np.int32),  # whether a token or its motion has shown how its box lies
-        # See second_slots.py.
-        ("distinct_evidence", np.float32),
-        *((name, np.int32) for name in ("distinct_frame", "is_second_slot")),
         ("is_new_seed", np.int32),  # seeded from an object that had just appeared
-        # See unanimity._prefer_camera_labels.
-        *((name, np.int32) for name in ("camera_label_balance", "radar_label_frame")),
+        # With detections, existence/model.py sets these three.
+        ("has_belief", np.int32),
+        ("duplicate_index", np.int32),  # a slot that may follow the same road user, or NO_SLOT
+        ("hidden_class_index", np.int32),  # of a road user that it may hide, or NO_CLASS
+        ("padding", np.float32, 10),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64

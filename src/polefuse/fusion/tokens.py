@@ -63,7 +63,6 @@ TOKEN_DTYPE: Final = np.dtype(
         ("sensor_index", np.int32),  # 1 if only the radar sees the candidate, and otherwise 0
         ("track_row", np.int32),  # of SlotTable.sensor_tracks, or NO_TRACK if it is not fused
         ("is_repeat", np.int32),  # a further view of a long vehicle from the same sensor
-        ("is_label_ignored", np.int32),  # see unanimity._prefer_camera_labels
         ("probability", np.float32),  # that the token belongs to slot_index
         *((name, np.float32) for name in ("x_m", "y_m", "xx_m2", "xy_m2", "yy_m2")),
         *((name, np.float32) for name in ("range_m", "unit_x", "unit_y")),  # from the pole

@@ -6,14 +6,14 @@ from numpy.typing import NDArray
 from polefuse.constants import SCORED_RADIUS_M
 from polefuse.fusion.first_steps import MAX_INTERVAL_FRAMES, MIN_STEP_M
 from polefuse.fusion.misses import RECENT_FRAMES
-from polefuse.fusion.slots import Record, count_frames
+from polefuse.fusion.slots import LIKELY_LOG_ODDS, Record, count_frames
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.reference import Reference
 
 
 @internal_kernel
 def _is_published(slot: Record) -> bool:
-    return bool(slot.is_active and (slot.is_confirmed or slot.estimate.score >= 0.5))
+    return bool(slot.is_active and slot.estimate.score >= 0.5)
 
 
 @internal_kernel
@@ -21,7 +21,7 @@ def _is_awaiting_token(slot: Record, frame: int) -> bool:
     """Return whether a summary has reported the slot since its last token, which is overdue."""
     token_age = count_frames(slot.update_frame, frame)
     is_reported = count_frames(slot.alive_frame, frame) < min(token_age, RECENT_FRAMES)
-    is_relevant = slot.existence_votes > 0 and slot.centre_distance_m <= SCORED_RADIUS_M
+    is_relevant = slot.mean_log_odds > LIKELY_LOG_ODDS and slot.centre_distance_m <= SCORED_RADIUS_M
     is_relevant &= max(slot.contradictions, slot.missed_detections) < 1  # no pole denies it
     return bool(slot.is_active and is_relevant and is_reported and token_age >= MAX_INTERVAL_FRAMES)
 
@@ -31,7 +31,7 @@ def mark_unsent_objects(reference: Reference, is_incomplete: NDArray[np.bool_]) 
     """Set is_incomplete for each intersection with such an object, unless it is a duplicate."""
     table = reference.value.table
     counters = table.counters[0]
-    # Feature tokens need many votes, so an unconfirmed slot is usually clutter.
+    # Feature tokens are weak evidence, so an unconfirmed slot is usually clutter.
     slots = table.slots[: counters.slot_limit if table.parameters[0].reads_detections else 0]
     for slot in slots:
         if _is_awaiting_token(slot, counters.frame) and not _is_published(slot):

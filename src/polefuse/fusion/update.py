@@ -46,7 +46,6 @@ from polefuse.fusion.slots import (
     X,
 )
 from polefuse.fusion.tokens import CAMERA_MASK, MAX_VARIANCE, RADAR_MASK
-from polefuse.fusion.unanimity import add_votes
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows
@@ -288,7 +287,6 @@ def measure_block(
     track_age_s = get_track_age(track, token, frame)
     interval_s = track_age_s - token.age_s
     _add_evidence(sums, track, token, interval_s, parameters)
-    add_votes(sums, token, parameters)
     # Over a longer gap, the change of the motion would hide that of the error.
     correlation = compute_exp(-interval_s / parameters.motion_correlation_s)
     correlation *= track_age_s <= MAX_RATE_DURATION_S + 0.02

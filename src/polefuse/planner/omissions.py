@@ -28,6 +28,8 @@ _STANDING_FRAMES: Final = 7
 _REPORT_FRAMES: Final = 15
 _MAX_GAP_FRAMES: Final = 60  # between two reports of one candidate
 _MATCH_DISTANCE_M: Final = 2.0
+# With this many recent tokens in one slot, a low score is a conclusion and not a lack of tokens.
+_WEIGHED_TOKEN_COUNT: Final = 4
 _MIN_PUBLISHED_SCORE: Final = 0.5
 _NO_OBJECT: Final = -1
 # A pole is starved while this share and number of its objects have an unsent token and over this
@@ -44,6 +46,7 @@ _CANDIDATE: Final = np.dtype(
     [
         ("position_m", "c16"),  # from the centre, of its newest token
         ("object_id", "i8"),
+        ("token_count", "i8"),  # consecutive ones of that object
         ("first_m", "c16"),  # of the first of its consecutive tokens at one position
         ("first_frame", "i8"),
         ("token_frame", "i8"),
@@ -70,6 +73,8 @@ def _record_tokens(
         is_standing = abs(position_m - candidate["first_m"]) < _MATCH_DISTANCE_M
         if not (candidate["is_present"] and is_standing):
             candidate["first_frame"], candidate["first_m"] = frame, position_m
+        is_continued = candidate["object_id"] == object_ids[row] != _NO_OBJECT
+        candidate["token_count"] = 1 + is_continued * candidate["token_count"]
         candidate["position_m"], candidate["object_id"] = position_m, object_ids[row]
         candidate["token_frame"] = frame
         candidate["report_frame"], candidate["is_present"] = frame, is_likely[row]
@@ -131,6 +136,9 @@ def _find_omissions(
                 candidate["report_frame"] = frame
             age = frame - candidate["report_frame"]
             candidate["is_present"] &= pole_weights[pole] > 0 and age <= _MAX_GAP_FRAMES
+            is_weighed = candidate["token_count"] >= _WEIGHED_TOKEN_COUNT
+            if is_weighed and frame - candidate["token_frame"] <= _REPORT_FRAMES:
+                continue
             has_stood = candidate["token_frame"] - candidate["first_frame"] >= _STANDING_FRAMES
             is_reported = candidate["is_present"] and has_stood and age <= _REPORT_FRAMES
             if is_reported and abs(candidate["position_m"]) < SCORED_RADIUS_M - _MATCH_DISTANCE_M:

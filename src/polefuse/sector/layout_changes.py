@@ -175,7 +175,6 @@ def compute_object_motions(
         zip(new.intersection_ids.tolist(), (new.intersection_xy_m @ [1, 1j]).tolist(), strict=True)
     )
     slots = old_fusion.table.slots[old_fusion.table.slots["is_active"]]
-    links = old_fusion.table.links.reshape(old_fusion.slot_count, -1)
     motions = {}
     for object_id, row, position_m, pole_rows, link_count, residuals_m in zip(
         slots["object_id"].tolist(),
@@ -183,7 +182,7 @@ def compute_object_motions(
         (slots["estimate"]["x_m"] + 1j * slots["estimate"]["y_m"]).tolist(),
         slots["link_pole_rows"].tolist(),
         slots["link_count"].tolist(),
-        links["mean_residual_m"][old_fusion.table.slots["is_active"]].tolist(),
+        old_fusion.compute_link_residuals_m()[old_fusion.table.slots["is_active"]].tolist(),
         strict=True,
     ):
         if old_ids[row] in centres_m:

@@ -1,0 +1,1 @@
+"""The probabilistic model of existence and class for detections."""

@@ -1,0 +1,108 @@
+"""The posterior of a slot's class, from the labels of its sensors.
+
+One sensor repeats its errors for an object, so its evidence saturates. All radars count as one
+sensor, because they share their weakness: many call everything a car.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from polefuse.constants import BUS, CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.fusion.existence.state import ModelState
+from polefuse.fusion.slots import (
+    CLASS_PRIOR,
+    LIKELY_LOG_ODDS,
+    NO_CLASS,
+    SENSORS_PER_POLE,
+    VX,
+    VY,
+    Record,
+    count_frames,
+)
+from polefuse.jit import internal_kernel
+
+# A label's log-likelihoods count in this unit, which is their range without a fit.
+_LABEL_LOG_LIKELIHOOD: Final = 3.0
+_MAX_LABEL_WEIGHT_S: Final = 0.25  # so that a slow sensor's single label is soon outweighed
+_LOG_PRIOR: Final = 0.3 * np.log(CLASS_PRIOR)
+_SCORE_SLOPE: Final = 3.0  # a detector must label every candidate, also one that it doubts
+_LOW_SCORE_MARGIN: Final = 0.67  # a token this far below its view's mean log-odds counts half
+_MIN_STEADY_LABEL_S: Final = 0.15
+# The evidence against a pedestrian per m/s above this speed, once this many tokens have shown it.
+_SPEED_SLOPE: Final = 2.0
+_MAX_RUNNING_SPEED_M_S: Final = 5.0
+_MIN_SPEED_TOKEN_COUNT: Final = 5
+
+
+@internal_kernel
+def add_label(state: ModelState, view: Record, token: Record, log_odds: float, frame: int) -> None:
+    """Add the token's label to the view's label_evidence, before token_frame is set."""
+    parameters, evidence = state.parameters[0], view.label_evidence
+    age_s = count_frames(view.token_frame, frame) * FRAME_PERIOD_S
+    retention, best = math.exp(-age_s / parameters.class_memory_s), -math.inf
+    weight = min(state.sensors[view.sensor_row].period_s, _MAX_LABEL_WEIGHT_S)
+    weight /= 1 + math.exp(-_SCORE_SLOPE * (log_odds - view.mean_log_odds + _LOW_SCORE_MARGIN))
+    for index in range(CLASS_COUNT):
+        evidence[index] *= retention
+        evidence[index] += weight * token.class_evidence[index] / _LABEL_LOG_LIKELIHOOD
+        best = max(best, evidence[index])
+    for index in range(CLASS_COUNT):
+        evidence[index] = max(evidence[index] - best, -parameters.class_saturation_s)
+
+
+@internal_kernel
+def get_label(view: Record) -> int:
+    """Return the class that the view has steadily reported with likely scores, or NO_CLASS."""
+    label_index, rival_count = NO_CLASS, 0
+    for index in range(CLASS_COUNT):
+        label_index = index if view.label_evidence[index] == 0 else label_index
+        rival_count += view.label_evidence[index] > -_MIN_STEADY_LABEL_S
+    return label_index if rival_count == 1 and view.mean_log_odds > LIKELY_LOG_ODDS else NO_CLASS
+
+
+@internal_kernel
+def _get_reliability(view: Record) -> float:
+    return float((view.score_weight > 0) / (1 + math.exp(-_SCORE_SLOPE * view.mean_log_odds)))
+
+
+@internal_kernel
+def estimate_class(state: ModelState, slot: Record, index: int, frame: int) -> None:
+    """Set the class_probabilities and the class_index of slot index."""
+    belief, parameters, estimate = state.beliefs[index], state.parameters[0], slot.estimate
+    views, logits = state.views[index, : belief.view_count], estimate.class_probabilities
+    best_reliability, radar_total = 1e-6, 0.0
+    for view in views:
+        best_reliability = max(best_reliability, _get_reliability(view))
+    for view in views:
+        radar_total += view.sensor_row % SENSORS_PER_POLE * _get_reliability(view)
+    age_s = count_frames(belief.birth_frame, frame) * FRAME_PERIOD_S
+    for class_index in range(CLASS_COUNT):
+        is_seeded = class_index == belief.seed_class_index
+        seed_evidence = parameters.class_evidence * math.exp(-age_s / parameters.seed_time_s)
+        logits[class_index] = _LOG_PRIOR[class_index] + is_seeded * seed_evidence
+    for view in views:
+        if view.score_weight == 0:
+            continue
+        weight = _get_reliability(view) / best_reliability
+        age_s = count_frames(view.token_frame, frame) * FRAME_PERIOD_S
+        scale = math.exp(-age_s / parameters.class_memory_s) / parameters.class_saturation_s
+        if view.sensor_row % SENSORS_PER_POLE:
+            weight *= parameters.radar_class_weight / max(radar_total / best_reliability, 1.0)
+        for class_index in range(CLASS_COUNT):
+            saturation = math.sqrt(-scale * view.label_evidence[class_index])
+            logits[class_index] -= parameters.class_evidence * weight * saturation
+    speed_m_s = math.hypot(slot.state[VX], slot.state[VY]) - 2 * estimate.along_sigma_m_s
+    if belief.token_count >= _MIN_SPEED_TOKEN_COUNT:
+        logits[PEDESTRIAN] -= _SPEED_SLOPE * max(speed_m_s - _MAX_RUNNING_SPEED_M_S, 0.0)
+    best_index, total = 0, 0.0
+    for class_index in range(CLASS_COUNT):
+        best_index = class_index if logits[class_index] > logits[best_index] else best_index
+    largest, estimate.class_index = logits[best_index], best_index
+    belief.category = best_index > BUS
+    for class_index in range(CLASS_COUNT):
+        logits[class_index] = math.exp(logits[class_index] - largest)
+        total += logits[class_index]
+    for class_index in range(CLASS_COUNT):
+        logits[class_index] /= total

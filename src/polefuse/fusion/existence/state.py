@@ -1,0 +1,114 @@
+"""The record layouts of the model: per sensor, per slot, and per pair of a slot and a sensor."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S
+from polefuse.fusion.poles import BEARING_BIN_COUNT
+from polefuse.fusion.slots import MAX_LINKS, SENSORS_PER_POLE, RecordArray
+
+MAX_VIEWS: Final = MAX_LINKS * SENSORS_PER_POLE
+NO_VIEW: Final = -1
+NO_TOKEN: Final = -1
+RANGE_BIN_COUNT: Final = 8
+CATEGORY_COUNT: Final = 2  # motor vehicles, and other road users
+
+# What has been learned about one sensor. Every sum decays, and is 0 after a start.
+SENSOR_DTYPE: Final = np.dtype(
+    [
+        ("token_frame", np.int32),  # the newest with a token
+        ("image_frame", np.int32),  # the newest with an image
+        ("has_tokens", np.bool_),  # whether it has ever sent one
+        ("is_present", np.bool_),  # it has, or it is the first of a pole that has sent none
+        ("has_image", np.bool_),  # in this frame
+        ("period_s", np.float32),  # between its images
+        ("period_count", np.float32),
+        ("running_s", np.float32),  # covered by its images
+        # The time and the images that the next two counts cover.
+        *((name, np.float32) for name in ("observed_s", "image_count")),
+        ("clutter_count", np.float32),  # false detections that did not recur
+        ("transient_count", np.float32),  # false sources that have ended
+        # Weight, sum and sum of squares of the log-odds of real detections; the first two of false.
+        ("real_moments", np.float32, (CATEGORY_COUNT, 3)),
+        ("false_moments", np.float32, 2),
+        ("bias_moments", np.float32, 2),  # weight and sum of its squared persistent errors
+        # Pairs are the opportunities for a hit, and the hits.
+        ("repeat_counts", np.float32, 2),  # in the image after a hit
+        ("total_counts", np.float32, (CATEGORY_COUNT, 2)),
+        ("bearing_counts", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT, 2)),
+        ("cell_counts", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT, RANGE_BIN_COUNT, 2)),
+    ],
+    align=True,
+)
+
+# What one sensor has reported about one slot.
+VIEW_DTYPE: Final = np.dtype(
+    [
+        ("sensor_row", np.int32),  # pole row * SENSORS_PER_POLE + sensor index
+        ("token_index", np.int32),  # of the newest token, or NO_TOKEN
+        ("token_frame", np.int32),
+        ("hit_frame", np.int32),  # the newest with a token or a summary entry
+        # The probabilities that this frame's image has the slot, and that it lacks it.
+        *((name, np.float32) for name in ("hit", "miss")),
+        ("missed_count", np.float32),  # images since hit_frame
+        ("mean_log_odds", np.float32),  # of its tokens
+        ("score_weight", np.float32),  # the independent tokens in that mean
+        ("support", np.float32),  # evidence that it follows the slot, and did not hit it by chance
+        ("miss_evidence", np.float32),  # against a road user, from its recent images
+        ("label_evidence", np.float32, CLASS_COUNT),  # in seconds of labels; at least 0
+        # Per axis: the stated variance of its newest token, and its sensor's scatter.
+        *((name, np.float32) for name in ("variance_m2", "scatter_m2")),
+        ("position_m", np.complex64),  # of its newest token
+        ("residual_count", np.int32),  # the tokens in mean_residual_m
+        ("mean_residual_m", np.complex64),  # from the slot's predicted positions
+    ],
+    align=True,
+)
+
+BELIEF_DTYPE: Final = np.dtype(
+    [
+        ("is_active", np.bool_),
+        ("contradicts_traffic", np.bool_),  # its first steps have
+        ("view_count", np.int32),
+        ("birth_frame", np.int32),
+        ("hit_frame", np.int32),  # the newest of its views'
+        ("token_count", np.int32),
+        ("owner_index", np.int32),  # the view with the most support
+        ("clutter_log_odds", np.float32),  # that its tokens coincide by chance, without scores
+        ("departure_evidence", np.float32),  # from the images since hit_frame
+        ("corroboration", np.float32),  # the support of all views but the owner
+        ("motion_evidence", np.float32),
+        ("hit_rate", np.float32),  # recent hits per second, which ranks it against a duplicate
+        ("distinct_evidence", np.float32),  # that it is not a neighbour's duplicate
+        ("duplicate_log_odds", np.float32),
+        ("peak_duplicate_probability", np.float32),
+        ("seed_class_index", np.int32),  # NO_CLASS unless another owner has published it
+        ("step_m_s", np.complex64),  # from its first token to its newest
+        ("category", np.int32),  # 0 for a motor vehicle, and otherwise 1
+        ("miss_evidence", np.float32),  # of all views but the owner
+        ("real_probability", np.float32),
+    ],
+    align=True,
+)
+
+
+class ModelState(NamedTuple):
+    """The state of one sector."""
+
+    sensors: RecordArray  # [pole * SENSORS_PER_POLE + sensor] of SENSOR_DTYPE
+    beliefs: RecordArray  # [slot] of BELIEF_DTYPE
+    views: RecordArray  # [slot, MAX_VIEWS] of VIEW_DTYPE
+    parameters: RecordArray  # [1]
+
+
+def allocate_state(pole_count: int, slot_count: int, parameters: RecordArray) -> ModelState:
+    """Return a state that has learned nothing."""
+    sensors = np.zeros(pole_count * SENSORS_PER_POLE, SENSOR_DTYPE)
+    sensors["period_s"] = FRAME_PERIOD_S
+    return ModelState(
+        sensors,
+        np.zeros(slot_count, BELIEF_DTYPE),
+        np.zeros((slot_count, MAX_VIEWS), VIEW_DTYPE),
+        parameters,
+    )
