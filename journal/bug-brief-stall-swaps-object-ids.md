@@ -21,4 +21,4 @@ This cause was shown on `SectorFusion` alone; it matches the ID offsets of the r
 Two runs had 9 and 2 jumps in 109 and 108 cuts, and the control had none in 1,175 frames. The script cuts off the current owner about once a second,
 so different nodes fail in turn, one at a time, and other clusters shared the cores. Earlier forms that cut or paused only node 0 showed nothing in 196 faults.
 
-The expected failure is `test_alternating_owners_move_no_id_to_another_road_user` in `tests/known_issues/test_object_ids.py`.
+It was fixed by [separate IDs for each replica](object-ids.md).

@@ -11,4 +11,4 @@ restarted just above the IDs of one result.
 **What remains.** The change still moves the counter to an arbitrary number, so it reaches the IDs of earlier days sooner than a whole wrap would.
 In one change of 256 the lead is below that limit, and the bug lasts until the counter has caught up: at most 2.3 hours with 25 intersections, or 58 with one.
 
-**Tests.** `test_takeover_after_another_intersection_count_reuses_no_object_id`, and the expected failure `small_id_shift`.
+[A later design](object-ids.md) removed both.

@@ -13,7 +13,7 @@ had no alarm. With the removal of another intersection, 5 of 15 had none, and wi
 
 Copying the previous owner's noise floor, evidence or travel restored no alarm.
 
-**Failed attempt.** `experiments/seeded_detections.patch` applies to detections only. It zeroes both inputs once a token has updated the slot, and seeds every heading as unmeasured.
+**Failed attempt.** A patch for detections only zeroed both inputs once a token had updated the slot, and seeded every heading as unmeasured.
 A first version, which kept the headings and zeroed the inputs only for confirmed slots, passed the test but still missed a collision at 8 m/s.
 
 With the patch, the tester's script missed 0 of 15 collisions after a failover and 0 of 15 after a removal, on real processes, in one run each. In virtual time, seven collisions at 6 to 13 m/s
@@ -23,4 +23,4 @@ maintenance, `ruff` and `mypy`.
 But another tester model found a worse bug with it, on real processes. With noisy `heading_rad`, 38 pauses of the primary caused 45 false alarms instead of 8, and three times as many misplaced objects.
 Detections without headings had no regression. The patch was not adopted. Discarding only the headings of slots whose tokens have none was not tried.
 
-**Test.** `tests/known_issues/test_alarm_after_takeover.py`, an expected failure.
+**Fixed later,** with [the alarms of detections](detection-alarms.md#takeovers). The test is `tests/sector/test_alarm_after_takeover.py`.

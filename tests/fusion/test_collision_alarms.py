@@ -20,6 +20,6 @@ def test_collision_that_few_poles_see_has_an_alarm_for_its_last_0_8_s(kind, pole
     assert [item.hazards.is_alarm.sum() for item in site.run_frames(8)] == [1] * 8
 
 
-def test_most_head_on_collisions_that_one_noisy_pole_sees_have_an_alarm():
+def test_head_on_collisions_that_one_noisy_pole_sees_have_an_alarm():
     cases = [(seed, noise_m) for seed in range(12) for noise_m in (0.4, 0.5)]
-    assert sum(has_alarm_for_noisy_head_on_collision(*case) for case in cases) >= 15
+    assert [case for case in cases if not has_alarm_for_noisy_head_on_collision(*case)] == []

@@ -1,8 +1,11 @@
 """A car that brakes steadily for a standing pedestrian, and is never a hazard."""
 
+import pytest
+
 from tests.support.fusion.pedestrian_stops import count_alarms
 
 
-def test_safe_stops_for_a_pedestrian_rarely_have_an_alarm():
-    assert count_alarms(5.3) == 0
-    assert count_alarms(3.2) < 20
+@pytest.mark.parametrize("fields", [(), ("heading",)])
+@pytest.mark.parametrize("gap_m", [3.2, 5.3])
+def test_safe_stop_for_a_pedestrian_has_no_alarm(gap_m, fields):
+    assert count_alarms(gap_m, fields) == 0

@@ -160,9 +160,11 @@ def test_collision_course_raises_an_alarm_until_impact(other, kind, expected_tim
 
 
 def test_alarm_outlasts_one_low_score_also_across_a_takeover():
-    rows = [(0.05, 0.05, 0.05, *past) for past in ((0.9, True), (0.05, True), (0.9, False))]
-    pairs = np.rec.array(rows, names="score,imminence,conflict,previous_score,is_alarm")
-    run_rule = numba.njit(lambda pairs, row: decide_alarm(pairs[row]))
+    rows = [(0.05, 0.05, 0.05, 1.0, *past) for past in ((0.9, True), (0.05, True), (0.9, False))]
+    pairs = np.rec.array(
+        rows, names="score,imminence,conflict,time_to_collision_s,previous_score,is_alarm"
+    )
+    run_rule = numba.njit(lambda pairs, row: decide_alarm(pairs[row], 2.5))
     assert [run_rule(pairs, row) for row in range(len(pairs))] == [True, False, False]
 
     # The boxes miss each other narrowly, so the score can hold an alarm but not start one.

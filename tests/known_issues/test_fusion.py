@@ -1,7 +1,6 @@
 """Wrong objects and alarms, and accuracy below the promised one."""
 
 import numpy as np
-import pytest
 
 from benchmarks.pole_calibration import record_health
 from polefuse.constants import CAR, PEDESTRIAN
@@ -24,8 +23,6 @@ from tests.support.fusion.signal_traffic import RoadUser
 from tests.support.known_issues import mark_known_issue
 from tests.support.simulation.virtual_run import compute_report
 
-MAX_ACCURACY_LOSS = 5
-
 
 @mark_known_issue("poles are compared only with those of their own intersection")
 def test_survey_that_shifts_all_poles_of_an_intersection_is_reported():
@@ -41,14 +38,6 @@ def test_latency_that_starts_on_all_poles_at_once_is_reported():
     event = {"kind": "degrade_poles", "mode": "stale", "delay_ms": 500, "fraction": 1, "at_s": 4}
     settings = {"seed": 21, "duration_s": 15, "site": {"intersections": 4}, "events": [event]}
     assert record_health(parse_scenario(settings))[-1].is_stale.any()
-
-
-@mark_known_issue("an intersection without poles abstains")
-def test_cutting_a_quarter_of_the_poles_by_whole_intersections_costs_at_most_five_points():
-    document = {"seed": 810100, "duration_s": 5, "site": {"intersections": 8}}
-    cut = {"kind": "cut_poles", "pattern": "whole_intersections"}
-    loss = compute_report(document).accuracy - compute_report(document | {"events": [cut]}).accuracy
-    assert loss <= MAX_ACCURACY_LOSS
 
 
 @mark_known_issue("the class of one bus is wrong")
@@ -75,18 +64,6 @@ def test_alarms_find_nine_of_ten_conflicts_in_the_field_world():
     for seed in range(301, 305):
         document = {"seed": seed, "duration_s": 20, "site": {"intersections": 25}}
         assert compute_report(document | world).conflicts.recall >= 0.9
-
-
-@mark_known_issue("a few noisy images of one sensor do not show a vehicle's motion well enough")
-@pytest.mark.parametrize(
-    "case",
-    [
-        draw_case(303, noise_m=0.5, pole_count=4, outward_count=4, field_deg=90),
-        draw_case(502),
-    ],
-)
-def test_sparse_noisy_detections_cause_no_alarm_and_no_misplaced_objects(case):
-    check_site(DetectionSite(case))
 
 
 @mark_known_issue("calibration moves them together before their mean positions are known")

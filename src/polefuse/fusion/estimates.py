@@ -239,6 +239,9 @@ def estimate_block(workspace: Workspace, slot_indices: NDArray[np.int32], frame_
     features, baseline = allocate_records(FEATURE_DTYPE), allocate_records(BASELINE_DTYPE)
     features.context = load_records(workspace.contexts, lanes)
     describe_slots(features, baseline, slot, modes, sums, predicted_state, frame)
+    if parameters.reads_detections:
+        # The network would widen a seeded slot's deviations for 10 s, and weaken its alarms.
+        features.is_seeded = features.seed_log_odds = 0.0
     memory = load_rows(memories, indices, MEMORY_WIDTH)
     for column in range(MEMORY_WIDTH):
         memory[column] = select_lanes(features.is_new > 0, 0.0, memory[column])

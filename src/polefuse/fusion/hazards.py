@@ -10,9 +10,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.fusion.alarms import decide_alarm, may_be_duplicate
 from polefuse.fusion.collision import HAZARD_HORIZON_S, compute_gap
 from polefuse.fusion.delayed_copies import may_be_delayed_copy
+from polefuse.fusion.detection_hazards import prepare_member, score_geometry
 from polefuse.fusion.geometry import compress_value, compute_probability
 from polefuse.fusion.networks import Networks, apply_pair_network
 from polefuse.fusion.overlap import build_box
@@ -59,8 +59,6 @@ _PROXIMITY_SCALE_M: Final = 0.7
 _MAX_FORECAST_GAP: Final = 0.4
 # In log-odds. The network cannot dismiss a clear collision course because it is an unusual one.
 _MIN_CORRECTION: Final = -3.0
-# With detections, it cannot lower a baseline that is at least this in two consecutive frames.
-_MIN_CERTAIN_BASELINE: Final = 0.8
 # That a possible delayed copy is a second vehicle. Such a score holds an alarm but starts none.
 _DISTINCT_PROBABILITY: Final = 0.3
 
@@ -197,29 +195,6 @@ def _apply_network(pair: Block, features: Block, networks: Networks) -> None:
     pair.conflict = pair.is_kept * compute_probability(imminent + output.conflict)
 
 
-@internal_kernel
-def _limit_score_without_heading(slots: RecordArray, pair: Block) -> None:
-    """Limit the score to the baseline if the member at other_index has no measured heading.
-
-    The pair network would score a safe stop before such a road user as a probable hazard.
-    """
-    slot = load_fields(slots, pair.other_index, "has_heading", "has_heading")
-    pair.score = select_lanes(slot.has_heading == 0, min(pair.score, pair.baseline), pair.score)
-
-
-@internal_kernel
-def _enforce_collision_course(pair: Record) -> None:
-    """Raise the probabilities to the baseline if the boxes are apart and will clearly collide.
-
-    The pair network would dismiss the collision if only one or two poles detect the members.
-    """
-    is_certain = min(pair.baseline, pair.history[0]) >= _MIN_CERTAIN_BASELINE
-    if is_certain and pair.time_to_collision_s > 0:
-        pair.score = max(pair.score, pair.baseline)
-        pair.imminence = max(pair.imminence, pair.baseline)
-        pair.conflict = max(pair.conflict, pair.baseline)
-
-
 @kernel
 def score_pairs(
     table: SlotTable,
@@ -233,7 +208,7 @@ def score_pairs(
 
     is_kept is cleared for pairs that the network is not fitted on. Their scores are 0.
     """
-    slots, hazard_count = table.slots, 0
+    slots, parameters, hazard_count = table.slots, table.parameters[0], 0
     inherit_history(slots, previous, pairs)
     for start in range(0, len(pairs), LANE_COUNT):
         rows = get_block_rows(start, len(pairs))
@@ -241,27 +216,24 @@ def score_pairs(
         first = load_fields(slots, block.vehicle_index, "birth_frame", "state")
         second = load_fields(slots, block.other_index, "birth_frame", "state")
         _align_unknown_axis(first, second)
+        if parameters.reads_detections:
+            prepare_member(first)
+            prepare_member(second)
         _preview_gaps(features, first, second)
         describe_pairs(features, block, first, second, samples, table.counters[0].frame)
         block.is_kept = (block.baseline > _MIN_BASELINE) | _is_converging(features)
-        _apply_network(block, features, networks)
-        if table.parameters[0].reads_detections:
-            _limit_score_without_heading(slots, block)
+        if parameters.reads_detections:
+            score_geometry(block, features)
+        else:
+            _apply_network(block, features, networks)
         block.time_to_collision_s = features.time_to_collision
         store_block(pairs, rows, block)
         if len(recorded_features):
             store_block(recorded_features, rows, features)
     for pair in pairs:
-        if table.parameters[0].reads_detections:
-            _enforce_collision_course(pair)
         members = pair.vehicle_index, pair.other_index
         if pair.score >= MIN_HAZARD_SCORE and may_be_delayed_copy(table, *members):
             pair.score *= _DISTINCT_PROBABILITY
-        vehicle, other = slots[pair.vehicle_index].estimate, slots[pair.other_index].estimate
-        score = min(vehicle.score, other.score)
-        # A member that is published as doubtful holds an alarm, but starts none.
-        is_eligible = pair.is_alarm or score >= 0.5 or not table.parameters[0].reads_detections
-        pair.is_alarm = is_eligible and decide_alarm(pair) and not may_be_duplicate(pair)
         hazard_count += pair.score >= MIN_HAZARD_SCORE
         for slot in (slots[pair.vehicle_index], slots[pair.other_index]):
             slot.hazard_forecast = max(slot.hazard_forecast, pair.forecast)

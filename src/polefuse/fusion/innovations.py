@@ -105,6 +105,7 @@ def compute_position_innovation(
     bias_x = track.range_bias_m * token.unit_x - track.bearing_bias_m * token.unit_y
     bias_y = track.range_bias_m * token.unit_y + track.bearing_bias_m * token.unit_x
     bias_weight = 1 / max(1.0, variance_ratio) - factor
+    variance_scale = parameters.position_variance_scale * token.noise_scale
     return PositionInnovation(
         residual_x,
         residual_y,
@@ -115,7 +116,7 @@ def compute_position_innovation(
         1 - factor,
         factor * track_age_s - token.age_s,
         _get_acceleration_weight(token.age_s) - factor * _get_acceleration_weight(track_age_s),
-        (1 - factor * factor * variance_ratio) * parameters.position_variance_scale,
+        (1 - factor * factor * variance_ratio) * variance_scale,
     )
 
 

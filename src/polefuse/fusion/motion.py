@@ -54,7 +54,7 @@ UNKNOWN_HEADING_VARIANCE: Final = 3.0
 # Above this variance the heading says too little about the direction of travel to linearize.
 MAX_USABLE_HEADING_VARIANCE: Final = 0.9
 # A heading is unknown after this many frames of tokens without one.
-_MAX_HEADING_AGE_FRAMES: Final = 30
+MAX_HEADING_AGE_FRAMES: Final = 30
 # A vehicle's yaw rate varies most near this speed: it cannot turn at rest, nor sharply at speed.
 TURNING_SPEED_M_S: Final = 5.0
 MIN_YAW_NOISE_SHARE: Final = 0.01
@@ -343,7 +343,7 @@ def _update_direction(slot: Block, sums: Block, frame: int, parameters: Record) 
     """Decide which way the object faces. Without measured headings, it faces where it moves."""
     state = slot.state
     slot.heading_frame = select_lanes(sums.heading_count > 0, frame, slot.heading_frame)
-    is_recent = count_frames(slot.heading_frame, slot.update_frame) <= _MAX_HEADING_AGE_FRAMES
+    is_recent = count_frames(slot.heading_frame, slot.update_frame) <= MAX_HEADING_AGE_FRAMES
     has_heading = is_recent & (slot.heading_variance <= MAX_USABLE_HEADING_VARIANCE)
     is_derived, derived_rad = _derive_heading(slot, frame)
     is_derived &= ~has_heading

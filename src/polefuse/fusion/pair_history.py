@@ -24,7 +24,7 @@ PAIR_DTYPE: Final = np.dtype(
         # The probability of a hazard from the geometry alone: now, and in the preceding frames.
         ("baseline", np.float32),
         ("history", np.float32, HISTORY_LENGTH),
-        ("previous_score", np.float32),
+        *((name, np.float32) for name in ("previous_score", "previous_imminence")),
         # The vehicle's other pairs in the previous frame, and the sum of their baselines.
         *((name, np.float32) for name in ("sibling_count", "sibling_baseline")),
     ]
@@ -38,6 +38,7 @@ def convert_to_pairs(hazards: HazardTable) -> RecordArray:
     pairs["vehicle_id"], pairs["other_id"] = hazards.object_ids.T
     pairs["is_kept"], pairs["is_alarm"] = True, hazards.is_alarm
     pairs["score"] = pairs["baseline"] = pairs["history"].T[:] = hazards.scores
+    pairs["imminence"] = hazards.scores
     return pairs
 
 
@@ -49,7 +50,8 @@ def inherit_history(slots: RecordArray, previous: RecordArray, pairs: RecordArra
         pair.vehicle_id = slots[pair.vehicle_index].object_id
         pair.other_id = slots[pair.other_index].object_id
         row, vehicle_id, other_id = pair.intersection_row, pair.vehicle_id, pair.other_id
-        pair.is_alarm = pair.previous_score = pair.sibling_count = pair.sibling_baseline = 0
+        pair.is_alarm = pair.previous_score = pair.previous_imminence = 0
+        pair.sibling_count = pair.sibling_baseline = 0
         for age in range(HISTORY_LENGTH):
             pair.history[age] = 0
         while start < len(previous) and previous[start].intersection_row < row:
@@ -60,7 +62,7 @@ def inherit_history(slots: RecordArray, previous: RecordArray, pairs: RecordArra
             ids = old.vehicle_id, old.other_id
             if ids == (vehicle_id, other_id) or ids[::-1] == (vehicle_id, other_id):
                 pair.is_alarm, pair.previous_score = old.is_alarm, old.score
-                pair.history[0] = old.baseline
+                pair.history[0], pair.previous_imminence = old.baseline, old.imminence
                 for age in range(1, HISTORY_LENGTH):
                     pair.history[age] = old.history[age - 1]
             elif old.vehicle_id == vehicle_id:

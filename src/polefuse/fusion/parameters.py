@@ -70,6 +70,8 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     evidence_correlation_s: Positive = 0.4
     # The factor of a token's position variance in the filter.
     position_variance_scale: Positive = 1.0
+    # With detections, that variance stays above this share of the sensor's scatter.
+    min_scatter_share: Positive = 0.35
     # The measured change of that error between two tokens, relative to the modelled one.
     step_variance_scale: Positive = 1.0
     # The share of a sensor's mean residual that counts as its bias for the object, and how fast
@@ -110,6 +112,10 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     duplicate_distance_m: Positive = 1.0
     # A view that would count less than this is evidence that the two are distinct.
     duplicate_view_margin: Fraction = 0.1
+
+    # Relative to the value of starting an alarm for a conflict in this frame. It exceeds 1, because
+    # an uncertain conflict can still get its alarm in a later frame.
+    false_alarm_cost: Positive = 2.5
 
     # The frames between two estimates of a slot that is near no hazard. See deferral.py.
     clutter_period_frames: Positive = 16.0
@@ -177,6 +183,8 @@ def _derive_filter_defaults(bundle: ModelBundle) -> dict[str, float]:
         # The slot network reads a detection's log-odds, and not their ratio to the prior.
         defaults |= {"objectness_offset": bundle.object_log_odds, "reads_detections": True}
         defaults["resting_period_frames"] = 2.0  # only positions may show a start
+        defaults["position_correlation_s"] = 0.1  # noise_scale.py absorbs a longer one
+        defaults["false_alarm_cost"] = 2.8  # the geometry does not know how rare collisions are
     return defaults
 
 

@@ -9,6 +9,7 @@ from numba import literal_unroll
 from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
+from polefuse.fusion.alarms import set_alarms
 from polefuse.fusion.association import associate_pole
 from polefuse.fusion.crowds import mark_crowds
 from polefuse.fusion.estimates import estimate_block
@@ -19,6 +20,7 @@ from polefuse.fusion.links import prefetch_links
 from polefuse.fusion.misses import describe_misses, select_due_slots
 from polefuse.fusion.neighbours import relate_slot
 from polefuse.fusion.noise_floor import apply_noise_floor, update_noise_floor
+from polefuse.fusion.noise_scale import apply_noise_scale
 from polefuse.fusion.overlap import ERROR_SAMPLES
 from polefuse.fusion.pair_features import PAIR_FEATURE_DTYPE
 from polefuse.fusion.pair_history import PAIR_DTYPE
@@ -48,6 +50,7 @@ def _associate_detections(workspace: Workspace, pole_row: int) -> None:
     tokens = workspace.tokens[pole.token_start : pole.token_end if pole.weight > 0 else 0]
     for token in tokens:
         apply_noise_floor(pole, token)
+        apply_noise_scale(pole, token, table.parameters[0])
     correct_steps(workspace.step_histories[pole_row], table, workspace.grid, tokens)
     associate_pole(workspace, pole)
     record_steps(workspace.step_histories[pole_row], table, tokens)
@@ -180,6 +183,7 @@ def publish_frame(
     pairs = _collect_pairs(slots, offsets, members, workspace.pairs)
     features = np.empty(len(pairs) * (len(workspace.recording.features) > 0), PAIR_FEATURE_DTYPE)
     count = score_pairs(table, previous_pairs, pairs, ERROR_SAMPLES, workspace.networks, features)
+    set_alarms(table, poles, objects, pairs)
     listed = list_result_tokens(
         len(slots), poles, workspace.pole_order, offsets, members, workspace.entries
     )

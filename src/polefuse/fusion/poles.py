@@ -37,6 +37,9 @@ POLE_DTYPE: Final = np.dtype(
         # By sensor, along and across the line of sight. See noise_floor.py.
         ("scatter_sums_m2", np.float32, (SENSORS_PER_POLE, 2)),
         ("scatter_weights", np.float32, (SENSORS_PER_POLE, 2)),
+        # By sensor. See noise_scale.py.
+        ("log_noise_scales", np.float32, SENSORS_PER_POLE),
+        ("noise_sample_counts", np.float32, SENSORS_PER_POLE),
         ("visibilities", np.float32, BEARING_BIN_COUNT),  # see get_visibility
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set
         # The slot that last fused each token index, or NO_SLOT. It may have been reused since.

@@ -11,6 +11,7 @@ from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import BIRTH_SPEED_SCALES, BIRTH_VELOCITY_VARIANCES, create_slot
 from polefuse.fusion.motion import (
+    MAX_HEADING_AGE_FRAMES,
     MIN_HEADING_SPEED_M_S,
     TRAILING_DISTANCE_M,
     UNKNOWN_HEADING_VARIANCE,
@@ -24,10 +25,14 @@ from polefuse.results.tables import ObjectTable
 
 # A result does not store these, so typical values of a confirmed slot are used.
 _VELOCITY_VARIANCE: Final = 0.02
+_DETECTED_VELOCITY_VARIANCE: Final = 0.25
 _SPEED_SCALES: Final = np.ones(MODE_COUNT)
 _NEW_VARIANCE_SHARE: Final = 0.1  # of a birth's velocity variance, once tokens have shown a speed
 _VEHICLE_HEADING_VARIANCE: Final = 0.0008
 _PEDESTRIAN_HEADING_VARIANCE: Final = 0.1
+# A result does not say whether a heading was measured. It counts as derived from motion once
+# tokens have come for this long without one, which exceeds the image period of a 2 Hz camera.
+_HEADING_TIMEOUT_FRAMES: Final = 7
 _PLACEHOLDER_TOLERANCE_RAD: Final = 0.005  # half the resolution of a stored heading
 _CLASS_EVIDENCE: Final = 16.0
 _CAMERA_WEIGHT: Final = 3.0
@@ -56,6 +61,8 @@ def _seed_evidence(slot: Record, class_index: int, score: float, heading_rad: fl
 def _seed_modes(table: SlotTable, slot_index: int) -> None:
     """Start the motion modes. A new object's velocity is uncertain, and unknown if it is low."""
     slot, variance, is_unknown = table.slots[slot_index], _VELOCITY_VARIANCE, False
+    if table.parameters[0].reads_detections:
+        variance = _DETECTED_VELOCITY_VARIANCE
     if slot.is_new_seed:
         variance = BIRTH_VELOCITY_VARIANCES[int(slot.estimate.class_index == PEDESTRIAN)]
         is_unknown = slot.state[VX] ** 2 + slot.state[VY] ** 2 < variance
@@ -112,6 +119,7 @@ def seed_objects(
             # A detection need not have a heading, so the filter waits for a token to measure it.
             if is_slow and table.parameters[0].reads_detections:
                 slot.heading_variance = UNKNOWN_HEADING_VARIANCE
+            slot.heading_frame -= MAX_HEADING_AGE_FRAMES - _HEADING_TIMEOUT_FRAMES
             seed_size(slot, objects.size_m[row, 0], objects.size_m[row, 1])
             _seed_modes(table, slot_index)
             _seed_estimate(slot)

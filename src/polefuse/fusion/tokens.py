@@ -80,6 +80,7 @@ TOKEN_DTYPE: Final = np.dtype(
         ("objectness_evidence", np.float32),
         *((name, np.float32, 2) for name in ("log_sizes", "log_size_variances")),  # length, width
         ("scatter_m2", np.float32),  # of its sensor, summed over both axes; see noise_floor.py
+        ("noise_scale", np.float32),  # of its position variance in the filter; see noise_scale.py
     ]
 )
 
@@ -268,7 +269,7 @@ def convert_block(
     token.index, token.slot_index = gather_vector(token_indices, rows), NO_SLOT
     pole = load_fields(poles, token.pole_row, "x_m", "view_age_s")
     token.track_row, token.age_s = NO_TRACK, pole.view_age_s
-    token.surface_share = pole.surface_share
+    token.surface_share, token.noise_scale = pole.surface_share, 1.0
     token.error_rate = compute_exp(pole.log_error_rate)
     _convert_size(token, measurements, rows)
     _convert_evidence(token, measurements, rows)

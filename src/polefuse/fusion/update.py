@@ -32,6 +32,7 @@ from polefuse.fusion.innovations import (
     predict_radial_speed,
 )
 from polefuse.fusion.motion import project_variance
+from polefuse.fusion.noise_scale import MAX_SAMPLE_INTERVAL_S, update_noise_scale
 from polefuse.fusion.sizes import add_size_measurement
 from polefuse.fusion.slots import (
     AX,
@@ -59,7 +60,7 @@ from polefuse.simd.blocks import (
     store_block,
 )
 from polefuse.simd.functions import compute_exp
-from polefuse.simd.vectors import LANE_COUNT, Value, Vector, select_lanes
+from polefuse.simd.vectors import LANE_COUNT, Value, Vector, pack_mask, select_lanes
 
 # Bits of a sensor track's modality_mask, above those of the modalities.
 _HAS_HEADING: Final = 1 << 8
@@ -309,7 +310,7 @@ def _count_anomaly(pole: Record, features: Record) -> None:
 
 @internal_kernel
 def sum_block(workspace: Workspace, rows: NDArray[np.int32]) -> None:
-    """Add at most LANE_COUNT assigned tokens to the sums, and learn how fast errors change."""
+    """Add at most LANE_COUNT assigned tokens to the sums, and learn their sensors' errors."""
     table, poles, tokens, terms = (
         workspace.table,
         workspace.poles,
@@ -323,15 +324,23 @@ def sum_block(workspace: Workspace, rows: NDArray[np.int32]) -> None:
         load_records(table.sensor_tracks, token.track_row),
         allocate_records(SUM_DTYPE),
     )
+    interval_s = get_track_age(track, token, frame) - token.age_s
+    sample_mask = pack_mask((track.modality_mask != 0) & (interval_s < MAX_SAMPLE_INTERVAL_S))
     measure_block(sums, slot, track, token, frame, parameters)
     store_block(table.sensor_tracks, token.track_row, track)
     store_block(terms, get_block_rows(0, LANE_COUNT), sums)
     for lane in range(len(rows)):
         source = tokens[rows[lane]]
         add_record(table.sums[source.slot_index], terms[lane])
-        pole, (lowest, highest) = poles[source.pole_row], _LOG_ERROR_RATE_RANGE
-        log_rate = pole.log_error_rate + _ERROR_RATE_GAIN * terms[lane].step_excess
-        pole.log_error_rate = min(max(log_rate, lowest), highest)
-        _count_anomaly(pole, terms[lane].features)
-        if parameters.reads_detections and terms[lane].features.position_surprise > 1:
-            table.slots[source.slot_index].is_deferred = False
+        pole, features = poles[source.pole_row], terms[lane].features
+        _count_anomaly(pole, features)
+        if parameters.reads_detections:
+            own_slot = table.slots[source.slot_index]
+            own_slot.is_deferred &= features.position_surprise <= 1
+            if sample_mask >> lane & 1:
+                distance = 8 * features.position_surprise + 2  # See _add_position.
+                update_noise_scale(pole, source, own_slot, distance, frame)
+        else:
+            lowest, highest = _LOG_ERROR_RATE_RANGE
+            log_rate = pole.log_error_rate + _ERROR_RATE_GAIN * terms[lane].step_excess
+            pole.log_error_rate = min(max(log_rate, lowest), highest)

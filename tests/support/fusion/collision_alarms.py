@@ -1,11 +1,16 @@
 """Shared helpers for the tests of collision alarms."""
 
+import math
+
 import numpy as np
 
-from polefuse.constants import CAR
+from polefuse.constants import CAR, SECOND_NS
 from polefuse.fusion.sizes import CLASS_SIZES_M
+from polefuse.results.packing import unpack_outcome
 from tests.support.fusion.detection_site import Case, DetectionSite
 from tests.support.fusion.signal_traffic import STEP_S, RoadUser
+from tests.support.pole import detectors
+from tests.support.sector_cluster import START_NS
 
 CONTACT_S = 12
 
@@ -28,3 +33,32 @@ def has_alarm_for_noisy_head_on_collision(seed, noise_m):
     site = DetectionSite(case, [create_colliding_cars("head_on")])
     site.run_until(site.convert_time(CONTACT_S - 2))
     return any(item.hazards.is_alarm.any() for item in site.run_frames(20))
+
+
+def count_alarm_frames(event, lead_frame_count=25):
+    """Count the results with an alarm before a graze, lead_frame_count after a failover.
+
+    A removal of the other intersection takes effect 25 frames before the graze.
+    """
+    contact_s = math.inf
+
+    def list_cars(time_s):
+        moving = [detectors.RoadUser("car", 10 * (time_s - contact_s), 10)]
+        return [
+            detectors.RoadUser("car", 4.5 + 1.6j),
+            *(moving if 0 < contact_s - time_s < 5 else []),
+        ]
+
+    cluster = detectors.DetectorCluster([[detectors.Detector(list_cars, noise_m=0.05)]])
+    contact_frame = cluster.frame + 60
+    contact_s = (cluster.settings.layout.get_capture_ns(contact_frame) - START_NS) / SECOND_NS
+    cluster.run_frames(8)
+    if event == "removal":
+        cluster.change_sector(intersections=cluster.all_intersections[:1])
+    cluster.run_frames(52 - lead_frame_count)
+    if event == "failover":
+        del cluster.replicas[cluster.owner_node]
+    cluster.run_frames(lead_frame_count + 4)
+    frames = range(contact_frame - 20, contact_frame)
+    outcomes = [unpack_outcome(cluster.outcomes[frame]) for frame in frames]
+    return sum(item.hazards.is_alarm.any() for item in outcomes)

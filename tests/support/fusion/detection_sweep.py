@@ -3,12 +3,14 @@
 import numpy as np
 
 from polefuse.constants import BUS, CAR, CLASS_COUNT
-from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.support.fusion.signal_traffic import STEP_S, RoadUser
 
 # The greatest share of the road users in view. Any other kind of error must not occur at all.
 ERROR_LIMITS = {"missed": 0.005, "false": 0.005, "misplaced": 0.01, "turned": 0.005}
 RADAR, CAMERA_AND_RADAR = (("radar",),), (("camera", "radar"),)
+# One 3 Hz camera sees each approach.
+SPARSE_NOISY_CASE = draw_case(303, noise_m=0.5, pole_count=4, outward_count=4, field_deg=90)
 
 
 def check_site(site, min_count=300, limits=ERROR_LIMITS):
