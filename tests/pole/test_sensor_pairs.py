@@ -39,11 +39,9 @@ def test_camera_that_lags_by_300_ms_loses_no_car():
     assert_correct(count_errors_of_two_cameras(7, 0.3, 1.6))
 
 
-def test_camera_that_lags_beside_a_slow_one_loses_or_misplaces_few_cars():
+def test_camera_that_lags_beside_a_slow_one_loses_few_cars_and_invents_none():
     counts = count_errors_of_two_cameras(10, 0.3, 1.6, prompt_rate_hz=2)
-    # A car that is over 1 m off counts as both missed and false.
-    assert counts["missed"] + counts["false"] <= 0.02 * counts["road_users"], counts
-    assert counts["false"] <= counts["missed"], counts
+    assert counts["missed"] <= 0.02 * counts["road_users"] and not counts["false"], counts
 
 
 @pytest.mark.parametrize(("rate_hz", "delay_s"), [(2, 0.3), (5, 0.2)])
