@@ -17,6 +17,7 @@ from polefuse.config.configuration import (
 from polefuse.config.revisions import seal_revision
 from polefuse.config.revocations import Revocations
 from polefuse.config.site import Replica
+from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.site_file import format_site, parse_site
 from polefuse.errors import InputError
 from polefuse.server.configuration.store import ConfigurationStore
@@ -344,3 +345,22 @@ def test_restore_without_a_member_ends_the_wait_after_a_blackout(cluster, monkey
 
 def list_statuses(cluster, name, frames):
     return {fetch_result(cluster, name, frame)[0] for frame in range(min(frames), max(frames))}
+
+
+@pytest.mark.processes
+def test_two_concurrent_restores_leave_one_generation(cluster, monkeypatch):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    create_copies(cluster)
+    replace_machines(cluster, monkeypatch)
+    other_directory = SiteDirectory(shutil.copytree(cluster.directory.path, cluster.path / "other"))
+    first, second = (SiteRestore(item, print) for item in (cluster.directory, other_directory))
+    # The second one has made its last check before the first one sends anything.
+    monkeypatch.setattr(second.connection, "adopt_revisions", lambda _: False)
+    first.restore_site(replaces_credentials=False)
+    with pytest.raises(ClusterError, match="another restore has moved it"):
+        second.restore_site(replaces_credentials=False)
+    expected_generation = cluster.directory.load_site().generation
+    for name in NAMES:
+        assert cluster.fetch_status(name)["configuration"]["generation"] == expected_generation
+        for frame, expected in results.items():
+            assert fetch_result(cluster, name, frame) == (200, expected)

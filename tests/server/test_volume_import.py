@@ -147,3 +147,29 @@ def test_node_exports_the_time_of_its_last_complete_backup(cluster):
     restore_site(cluster)
     refusal = cluster.run_command(*data_options, cluster.path / "backup", expected_status=2)
     assert "choose a new --output" in refusal.stderr
+
+
+@pytest.mark.processes
+def test_import_stops_at_a_centre_that_the_restore_has_forgotten(cluster, monkeypatch):
+    def move_centre():
+        (sector,), (first, *others) = cluster.site.sectors, cluster.site.sectors[0].intersections
+        items = (replace(first, latitude=first.latitude + 0.0002), *others)
+        sectors = (replace(sector, intersections=items),)
+        cluster.directory.save_site(replace(cluster.site, sectors=sectors))
+        cluster.run_command("site", "apply")
+
+    create_copies(cluster)
+    move_centre()
+    cluster.receive_results(cluster.get_urls()[0], 0, 15)
+    results = receive_saved_results(cluster, 0)
+    replace_machines(cluster, monkeypatch)
+    restore_site(cluster)
+    for is_repeated in (False, True):
+        if is_repeated:
+            move_centre()
+        with restart_nodes(cluster, ["n0"]):
+            completed = run_import(cluster, "n1-volume", expected_status=0 if is_repeated else 2)
+            assert is_repeated or "id:0 ('Crossing 0')" in completed.stderr
+        cluster.wait_until_ready()
+        expected = results if is_repeated else dict.fromkeys(results, 410)
+        wait_until(lambda expected=expected: fetch_answers(cluster, "n0", 0, results) == expected)

@@ -111,18 +111,15 @@ class _SectorImporter:
                 f"{self._target.path} is empty or damaged; start the node, and wait until "
                 "`polefuse status` shows a lag of 0"
             )
-        source_items = _list_intersections(source_site, sector, self._source)
-        self._source_names = {item.id: item.name for item in source_items}
-        self._known_ids = {
-            item.id
-            for item in _list_intersections(site, sector, self._target)
-            for other in source_items
-            if other.id == item.id and measure_distance_m(item, other) <= _MAX_CENTRE_DISTANCE_M
-        }
+        self._source_items = _list_intersections(source_site, sector, self._source)
+        self._target_items = _list_intersections(site, sector, self._target)
+        self._inherited_ids: set[int] = set()  # that the site has had with all their centres
         # No checksum protects the first revision, so its file cannot vouch for its IDs.
         if source_site.revision > 1 and descends_from(site, source_site):
             sectors = (item for item in source_site.sectors if item.id == sector)
-            self._known_ids.update(*(item.used_intersection_ids for item in sectors))
+            self._inherited_ids.update(*(item.used_intersection_ids for item in sectors))
+        self._source_revision = source_site.revision
+        self._known_ids: dict[int, set[int]] = {}  # by the first frame of a source's epoch
 
     def import_frames(self, omits_unknown: bool) -> SectorImport:
         """Write the source's outcomes of the target's lost frames."""
@@ -154,6 +151,29 @@ class _SectorImporter:
         counts = imported.count_frames(), remaining.count_frames()
         return SectorImport(self._sector, *counts, sorted(omitted_ids))
 
+    def _find_known_ids(self, frame: int) -> set[int]:
+        """Return the IDs that the site has with the centre that the source had at frame."""
+        epochs = self._source.epochs
+        epoch = next((item for item in epochs[::-1] if item.first_frame <= frame), epochs[0])
+        if epoch.first_frame not in self._known_ids:
+            # Only the newest epochs record their centres. For an older one, all must match.
+            items, configuration = self._source_items, epoch.configuration
+            if configuration.payload:
+                items = list(decode_settings(configuration).sector.intersections)
+            known_ids = {item.id for item in items}.difference(
+                item.id for item in items if not self._has_intersection(item)
+            )
+            if configuration.revision <= self._source_revision:
+                known_ids |= self._inherited_ids
+            self._known_ids[epoch.first_frame] = known_ids
+        return self._known_ids[epoch.first_frame]
+
+    def _has_intersection(self, other: Intersection) -> bool:
+        return any(
+            item.id == other.id and measure_distance_m(item, other) <= _MAX_CENTRE_DISTANCE_M
+            for item in self._target_items
+        )
+
     def _read_batches(
         self, frames: FrameSet, omits_unknown: bool, omitted_ids: set[int]
     ) -> Iterator[list[HistoryEntry]]:
@@ -162,13 +182,14 @@ class _SectorImporter:
             if (outcome := entry.outcome) == LOST_OUTCOME:
                 continue
             row_ids = decode_results_and_hazards(outcome)[0]["intersection"].tolist()
-            if unknown_ids := set(row_ids) - self._known_ids:
+            known_ids = self._find_known_ids(entry.start)
+            if unknown_ids := set(row_ids) - known_ids:
                 if not omits_unknown:
                     raise InputError(self._describe_unknown_id(min(unknown_ids), entry.start))
                 omitted_ids |= unknown_ids
                 if len(unknown_ids) == len(row_ids):
                     continue
-                outcome = select_intersections(outcome, self._known_ids)
+                outcome = select_intersections(outcome, known_ids)
             entries.append(replace(entry, outcome=outcome))
             if (byte_count := byte_count + len(outcome)) >= _COMMIT_BYTES:
                 yield entries
@@ -176,10 +197,11 @@ class _SectorImporter:
         yield entries
 
     def _describe_unknown_id(self, intersection_id: int, frame: int) -> str:
-        name = self._source_names.get(intersection_id, "unknown")
+        name = next((item.name for item in self._source_items if item.id == intersection_id), "?")
         return (
             f"from frame {frame}, {self._source.path} has results of intersection "
             f"id:{intersection_id} ({name!r}), but the site has no intersection with that ID and "
-            "centre. If that ID is still free, add the intersection again and repeat the command. "
-            "Otherwise pass --omit-unknown to import only the other intersections"
+            "centre. Add the intersection again if that ID is still free, or repeat the change of "
+            "its centre, and then repeat the command. Otherwise pass --omit-unknown to import only "
+            "the other intersections"
         )
