@@ -35,6 +35,8 @@ Changes on nodes that await a restore also add to that set, since the original v
 
 **The import** compares each intersection's ID and centre, because results are relative to the centre. By default it stops at an unknown intersection. An earlier draft dropped such rows silently,
 but a frame that has been imported is no longer lost, so the operator could not have added the intersection and tried again.
+Its first version accepted any recorded centre of an ID. A tester model moved a centre by 22 m after the backups, and the import served about 60 frames
+that were relative to the forgotten centre. It now compares the centres of each frame's own epoch.
 
 **Slow disks.** With 3 s per fsync, a node answered 503 for seconds after any change of tokens, because the decided access list queued behind two votes at its supervisor.
 The recorded idea was to skip the acceptance of a voter whose promise is outstanding. That cannot suffice: the promise alone takes several fsyncs, and the workers wait only 2 s.
@@ -52,3 +54,13 @@ The supervisor now applies each request in memory, tells its workers at once, an
 | Copies of a pole's datagram from many addresses | The first address is the pole's; or the last is. The bytes are equal. | Answer a bounded number, since any bound can be exhausted, and none would make the node a reflector. |
 
 That a stolen server can derive every pole key is not of this kind. It needs keys per sector or asymmetric keys, and stays open.
+
+After `--new-credentials`, an old node cannot verify its restored peers' certificates, so it does not learn of the restore from them, and serves its old results to old tokens
+until it gets the new site files. Signing the new authority with the old one would fix that, but the released authorities allow no intermediate certificate. The manual says to keep such nodes stopped.
+
+**Size.** We expected the source to shrink, and it grew by about 900 lines. About 700 lines of reconciliation went. The import, the credentials of a restore, token expiry, `--without`,
+the saving thread and the backup metric are new, and each module of the split has its own imports.
+
+**Checks on real processes.** The 27 earlier reproductions of backups, site changes and a late mount hold, with one change: `site restore --yes` got `--keep-credentials`.
+Nine random cycles of faults, interrupted backups and restores, five of them with a restore that a kill interrupted, changed no result.
+A restore with new credentials over TLS, with and without a member, and an import from a read-only volume returned a lost result byte for byte. No unit file was run under systemd.
