@@ -139,7 +139,9 @@ def is_one_way(counts: TrackCounts) -> bool:
 
 def count_arrivals(view: View, pose: Pose, tracks: RecordArray) -> TrackCounts:
     """Count tracks up to where each vehicle slows down. Adjacent queues leave a signal alike."""
-    is_slow = abs(tracks["velocity_m_s"]) < _QUEUE_SPEED_M_S
+    # A new slot's speed is low and uncertain, which must not end its track.
+    speeds_m_s = abs(tracks["velocity_m_s"]) + 2 * np.sqrt(tracks["velocity_m2_s2"])
+    is_slow = speeds_m_s < _QUEUE_SPEED_M_S
     is_slow &= tracks["category"] == VEHICLE_CATEGORY
     indices = np.unique(tracks["object_id"], return_inverse=True)[1]
     ends_s = np.full(len(tracks), np.inf)
