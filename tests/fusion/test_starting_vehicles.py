@@ -22,7 +22,7 @@ def test_nine_of_ten_hard_starts_at_2_hz_raise_an_alarm():
     runs = [measure_starts(case._replace(seed=seed), acceleration_m_s2=3) for seed in range(8)]
     leads_s, errors_m = np.concatenate(runs, axis=1)
     assert (leads_s < 0).sum() <= 2
-    assert np.sort(errors_m)[-2] < 2 and errors_m.max() < 2.25
+    assert errors_m.max() < 2
 
 
 @pytest.mark.parametrize("seed", range(8))

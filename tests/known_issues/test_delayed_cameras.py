@@ -2,11 +2,11 @@
 
 from tests.support.known_issues import mark_known_issue
 from tests.support.pole.sensor_pairs import (
-    count_errors_of_two_cameras,
+    count_errors_of_adjacent_pedestrians,
 )
 from tests.support.pole.sensors import assert_correct
 
 
-@mark_known_issue("fusion has one track for all cameras of a pole")
-def test_second_camera_that_lags_by_300_ms_causes_no_error():
-    assert_correct(count_errors_of_two_cameras(10, 0.3, 1.6, prompt_rate_hz=2))
+@mark_known_issue("neighbours that different cameras of a pole see are taken for one object")
+def test_adjacent_pedestrians_of_two_uncalibrated_cameras_are_both_listed():
+    assert_correct(count_errors_of_adjacent_pedestrians(0.2, 0.07))

@@ -35,13 +35,9 @@ def test_camera_that_lags_by_300_ms_causes_no_error_at_a_low_budget():
     assert_correct(count_errors_of_two_cameras(7, 0.3, 0.03))
 
 
-def test_camera_that_lags_by_300_ms_loses_no_car():
-    assert_correct(count_errors_of_two_cameras(7, 0.3, 1.6))
-
-
-def test_camera_that_lags_beside_a_slow_one_loses_few_cars_and_invents_none():
-    counts = count_errors_of_two_cameras(10, 0.3, 1.6, prompt_rate_hz=2)
-    assert counts["missed"] <= 0.02 * counts["road_users"] and not counts["false"], counts
+@pytest.mark.parametrize(("rate_hz", "prompt_rate_hz"), [(7, 10), (10, 2)])
+def test_camera_that_lags_by_300_ms_loses_no_car(rate_hz, prompt_rate_hz):
+    assert_correct(count_errors_of_two_cameras(rate_hz, 0.3, 1.6, prompt_rate_hz))
 
 
 @pytest.mark.parametrize(("rate_hz", "delay_s"), [(2, 0.3), (5, 0.2)])
@@ -69,9 +65,9 @@ def test_road_user_near_a_pole_with_two_cameras_is_published_once(class_name, of
     assert {(item.objects.scores >= 0.5).sum() for item in outcomes} == {1}
 
 
-def test_cars_that_enter_the_field_of_a_prompt_camera_are_as_good_as_with_a_pole_per_camera():
-    counts, reference = (count_errors_of_central_cars(2, 0.3, item) for item in (False, True))
-    assert counts["missed"] <= reference["missed"] + 0.01 * counts["road_users"], reference
+def test_cars_that_enter_the_field_of_a_prompt_camera_are_listed():
+    counts = count_errors_of_central_cars(2, 0.3)
+    assert counts["missed"] <= 0.01 * counts["road_users"], counts
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -90,6 +86,10 @@ def test_adjacent_pedestrians_of_two_calibrated_cameras_are_both_listed(arrival_
     settings = SensorSettings(calibrations=tuple(items))
     monkeypatch.setattr("polefuse.pole.detections.read_sensor_settings", lambda _: settings)
     assert_correct(count_errors_of_adjacent_pedestrians(0.2, arrival_s))
+
+
+def test_adjacent_pedestrians_of_uncalibrated_cameras_in_alternate_frames_are_both_listed():
+    assert_correct(count_errors_of_adjacent_pedestrians(0.2, 0.17))
 
 
 def test_one_of_two_adjacent_pedestrians_of_uncalibrated_cameras_is_always_listed():

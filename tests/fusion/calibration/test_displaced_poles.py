@@ -23,7 +23,7 @@ def test_poles_that_move_at_a_settled_intersection_are_reported_within_2_s(angle
     scenario = parse_scenario(settings)
     is_moved = select_poles(scenario, scenario.events[0])
     is_reported = np.array([health.is_misaligned for health in record_health(scenario)])
-    assert is_reported[WARM_UP_FRAMES + 180, is_moved].mean() > 0.75
+    assert is_reported[WARM_UP_FRAMES + 180, is_moved].mean() > 0.85
     assert not is_reported[:, ~is_moved].any()
 
 

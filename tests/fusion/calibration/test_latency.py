@@ -4,30 +4,14 @@ import numpy as np
 import pytest
 
 from benchmarks.pole_calibration import record_health
-from polefuse.constants import FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.constants import FRAME_PERIOD_S
 from polefuse.evaluation.report import build_report
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
-from tests.support.fusion.scenes import FIRST_FRAME, Actor, Scene
-
-
-def fuse_views(scene, actors_by_pole):
-    """Advance scene by one frame, in which each pole sees its own list of actors."""
-    scene.step += 1
-    parts = []
-    for pole, scene.actors in enumerate(actors_by_pole):
-        parts.append(scene.measure_actors([pole]))
-    pole_rows, indices, measurements = zip(*parts, strict=True)
-    joined = measurements[0]._make(map(np.concatenate, zip(*measurements, strict=True)))
-    batch = np.concatenate(pole_rows), np.concatenate(indices), joined
-    scene.fusion.calibration.monitor.run_steps()
-    return scene.fusion.fuse_frame(FIRST_FRAME + scene.step, *batch)
-
-
-def create_actor(step, position_m, velocity_m_s, *class_index):
-    return Actor(position_m - velocity_m_s * step * FRAME_PERIOD_S, velocity_m_s, *class_index)
+from tests.support.fusion.delayed_views import create_actor, create_pedestrians, fuse_views
+from tests.support.fusion.scenes import Actor, Scene
 
 
 def create_braking_car(step, delay_s):
@@ -68,17 +52,6 @@ def test_car_that_brakes_beyond_the_view_of_its_followers_poles_raises_an_alarm(
         fused = fuse_views(scene, [upstream, upstream, downstream, downstream])
     assert fused.hazards.is_alarm.tolist() == [True]
     assert not scene.fusion.pole_health.is_stale.any()
-
-
-def create_pedestrians(step, delay_s, speed_m_s):
-    """Return eight pedestrians on concentric circles, as they were delay_s before step."""
-    actors = []
-    for index in range(8):
-        radius_m, velocity_m_s = 6 + 2 * index, speed_m_s * (-1) ** index
-        angle_rad = 2.4 * index + velocity_m_s * (step * FRAME_PERIOD_S - delay_s) / radius_m
-        unit = np.exp(1j * angle_rad)
-        actors.append(create_actor(step, radius_m * unit, 1j * velocity_m_s * unit, PEDESTRIAN))
-    return actors
 
 
 @pytest.mark.parametrize(("delay_s", "speed_m_s"), [(0.3, 1.2), (0.6, 1.2), (1.5, 1.2)])

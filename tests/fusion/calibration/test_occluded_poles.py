@@ -12,7 +12,7 @@ from tests.support.fusion.shared_road_users import StreetSite, create_occluded_s
 
 @pytest.mark.parametrize(
     ("seed", "probability", "end_s"),
-    [(0, 0.65, 60), (8, 0.5, 45), (12, 0.5, 85), (106, 0.5, 45), (111, 0.65, 45)],
+    [(0, 0.65, 45), (8, 0.5, 45), (12, 0.5, 85), (106, 0.5, 45), (111, 0.65, 45)],
 )
 def test_wrong_survey_of_one_of_four_occluded_poles_is_reconciled(seed, probability, end_s):
     users = generate_street(seed, 8, 1e-3)
@@ -27,15 +27,10 @@ def test_wrong_survey_of_one_of_four_occluded_poles_is_reconciled(seed, probabil
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_occluded_street_with_a_wrong_survey_is_reconciled_or_unverified(seed):
-    """The poles of seed 0 share four vehicles in 90 s, which adjacent lanes can too."""
+def test_occluded_street_with_a_wrong_survey_is_reconciled(seed):
     site = create_occluded_site(seed, generate_street(seed, 8, 1e-3))
     site.move_pole(1, 3j, 0)
-    if seed:
-        check_reconciliation(site, 1, 90)
-    else:
-        assert_no_faults(site, 90)
-        assert site.get_status().unverified_poles == (0, 1)
+    check_reconciliation(site, 1, 90)
 
 
 @pytest.mark.parametrize("seed", [200, 202])

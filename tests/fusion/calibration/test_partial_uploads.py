@@ -1,35 +1,14 @@
 """Poles that upload only part of their view need the same evidence for a correction as others."""
 
-import numpy as np
 import pytest
 
-from polefuse.constants import PEDESTRIAN
-from tests.support.fusion.invented_corrections import TwoLaneSite
+from tests.support.fusion.invented_corrections import BlindRadarSite, SmallBudgetSite
 from tests.support.fusion.parallel_streets import create_parallel_site
 from tests.support.fusion.proposals import (
     assert_no_faults,
     check_reconciliation,
 )
-from tests.support.fusion.shared_road_users import DURATION_S, generate_lane
-
-
-class BlindRadarSite(TwoLaneSite):
-    """Each pole has a working camera and a blind radar."""
-
-    def _submit_frame(self, pole, frame, encoded):
-        self._encoders[pole].submit_image(None, self.now_ns, "radar")
-        super()._submit_frame(pole, frame, encoded)
-
-
-class SmallBudgetSite(TwoLaneSite):
-    """Each pole also sees one pavement, with more pedestrians than its grant has tokens."""
-
-    def __init__(self, seed, shift_m=0j, budget_mbit_s=0.012):
-        super().__init__(seed, shift_m)
-        self.change_sector(budget_mbit_s=budget_mbit_s)
-        random = np.random.default_rng(seed)
-        for y_m in (8, -12):
-            self.users[0] += generate_lane(random, PEDESTRIAN, 1, y_m, 15)
+from tests.support.fusion.shared_road_users import DURATION_S
 
 
 @pytest.mark.parametrize("site_class", [BlindRadarSite, SmallBudgetSite])
@@ -41,9 +20,10 @@ def test_adjacent_lanes_with_partial_uploads_keep_their_survey(seed, site_class)
         assert any(not item.abstain_reasons[0] for item in site.run_frames(10)), time_s
 
 
-@pytest.mark.parametrize("site_class", [BlindRadarSite, SmallBudgetSite])
-def test_wrong_survey_with_partial_uploads_is_reconciled(site_class):
-    check_reconciliation(site_class(1, 3j), 1, 85)
+@pytest.mark.parametrize("seed", range(2))
+def test_wrong_survey_with_partial_uploads_is_reconciled(seed):
+    """BlindRadarSite is in tests/known_issues/test_queued_street.py."""
+    check_reconciliation(SmallBudgetSite(seed, 3j), 1, 85)
 
 
 @pytest.mark.parametrize("seed", [1, 14])

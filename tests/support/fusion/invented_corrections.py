@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from polefuse.constants import BUS
+from polefuse.constants import BUS, PEDESTRIAN
 from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.shared_road_users import generate_lane
 from tests.support.fusion.signal_traffic import STEP_S, generate_traffic
 
 
@@ -37,3 +38,22 @@ def create_side_by_side_site():
             users += [user, user._replace(positions_m=[item - 3.3j for item in user.positions_m])]
     site.users[0] = users
     return site
+
+
+class BlindRadarSite(TwoLaneSite):
+    """Each pole has a working camera and a blind radar."""
+
+    def _submit_frame(self, pole, frame, encoded):
+        self._encoders[pole].submit_image(None, self.now_ns, "radar")
+        super()._submit_frame(pole, frame, encoded)
+
+
+class SmallBudgetSite(TwoLaneSite):
+    """Each pole also sees one pavement, with more pedestrians than its grant has tokens."""
+
+    def __init__(self, seed, shift_m=0j, budget_mbit_s=0.012):
+        super().__init__(seed, shift_m)
+        self.change_sector(budget_mbit_s=budget_mbit_s)
+        random = np.random.default_rng(seed)
+        for y_m in (8, -12):
+            self.users[0] += generate_lane(random, PEDESTRIAN, 1, y_m, 15)

@@ -2,8 +2,10 @@
 
 import math
 
+from polefuse.constants import CAR
 from tests.support.fusion import detection_site
-from tests.support.fusion.shared_road_users import StreetSite
+from tests.support.fusion.proposals import accept_proposals, measure_applied_disagreement
+from tests.support.fusion.shared_road_users import StreetSite, generate_street
 
 
 def create_misplaced_site(monkeypatch, seed, users, is_visible, survey_errors):
@@ -25,3 +27,19 @@ def create_misplaced_site(monkeypatch, seed, users, is_visible, survey_errors):
     for pole, (shift_m, turn_deg) in enumerate(survey_errors):
         site.move_pole(pole, -shift_m, -turn_deg)
     return site
+
+
+def check_common_heading_error(monkeypatch, seed):
+    users = generate_street(seed, 10, 15)
+
+    def is_visible(pole, index):
+        user = users[index]
+        return user.class_index == CAR or (pole == 2 and user.positions_m[0].imag < 0)
+
+    site = create_misplaced_site(monkeypatch, seed, users, is_visible, [(0, 13)] * 3)
+    site.run_until(site.convert_time(15))
+    errors_rad = site.get_fusion().pole_health.heading_error_rad
+    assert abs(abs(errors_rad) - math.radians(13)).max() < math.radians(1)
+    assert site.get_fusion().pole_health.is_doubtful.all()
+    accept_proposals(site)
+    assert max(measure_applied_disagreement(site, pole) for pole in (1, 2)) < 0.6

@@ -4,8 +4,6 @@ import json
 import math
 
 from polefuse.pole import DetectionEncoder
-from polefuse.simulation.scenario_file import parse_scenario
-from polefuse.simulation.world.sector_world import SectorWorld
 from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser, build_cars
 from tests.support.sector_cluster import get_bundle
 
@@ -31,20 +29,12 @@ def list_queued_cars(time_s):
     return cars
 
 
-def count_errors_of_central_cars(rate_hz, delay_s, has_own_poles=False):
-    """With has_own_poles, the cameras are on two poles that stand side by side."""
-
+def count_errors_of_central_cars(rate_hz, delay_s):
     def list_central_cars(time_s):
         return [car for car in list_queued_cars(time_s) if abs(car.position_m) < 11]
 
     wide = Detector(list_queued_cars, "wide", rate_hz, delay_s)
-    narrow = Detector(list_central_cars, "narrow")
-    if has_own_poles:
-        world = SectorWorld(parse_scenario({"site": {"intersections": 2}}), 0)
-        world.layout.pole_xy_m[1] = world.layout.pole_xy_m[0] + [0.3, 0]
-        cluster = DetectorCluster([[wide], [narrow]], world=world)
-    else:
-        cluster = DetectorCluster([[wide, narrow]])
+    cluster = DetectorCluster([[wide, Detector(list_central_cars, "narrow")]])
     return cluster.count_errors(list_central_cars, 400)
 
 
