@@ -26,6 +26,7 @@ from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, pack_mask
 PUBLISHED_RADIUS_M: Final = 41.0
 MIN_OBJECT_SCORE: Final = 0.03
 MIN_HAZARD_SCORE: Final = 0.01
+_MAX_WALKING_SPEED_M_S: Final = 2.0
 _MIN_ALTERNATIVE_PROBABILITY: Final = 0.2
 _NO_ROW: Final = -1
 
@@ -76,9 +77,12 @@ def _discount_score(estimate: Record, distance_m: float) -> float:
 
 
 @internal_kernel
-def _find_alternative_class(slot: Record) -> int:
+def _find_alternative_class(slot: Record, reads_detections: bool) -> int:
     """Return the class that the slot may hide, or its second class if that is probable enough."""
     estimate, alternative_index = slot.estimate, NO_ALTERNATIVE_CLASS
+    is_slow = math.hypot(estimate.vx_m_s, estimate.vy_m_s) < _MAX_WALKING_SPEED_M_S
+    if reads_detections and estimate.class_index == CYCLIST and is_slow:
+        return PEDESTRIAN  # A detector cannot tell a rider from a person beside the bicycle.
     probability = _MIN_ALTERNATIVE_PROBABILITY
     for index in range(CLASS_COUNT):
         if index != estimate.class_index and estimate.class_probabilities[index] > probability:
@@ -104,7 +108,9 @@ def _fill_objects(
             objects.object_ids[row] = slot.object_id
             objects.scores[row] = _discount_score(estimate, parameters.published_score_distance_m)
             objects.class_indices[row] = estimate.class_index
-            objects.alternative_class_indices[row] = _find_alternative_class(slot)
+            objects.alternative_class_indices[row] = _find_alternative_class(
+                slot, parameters.reads_detections != 0
+            )
             has_duplicate = slot.duplicate_index != NO_SLOT
             duplicate_id = np.int64(slots[max(slot.duplicate_index, 0)].object_id)
             objects.duplicate_ids[row] = duplicate_id if has_duplicate else NO_DUPLICATE

@@ -30,7 +30,10 @@ _DELAY_FRAMES: Final = _HISTORY_LENGTH - 1
 _MIN_SCORE: Final = 0.5
 _STANDING_PERIOD_FRAMES: Final = 20  # between two observations of one road user in one cell
 _MAX_GAP_FRAMES: Final = 4  # A trail survives the frames that an overloaded worker skips.
-_TRAIL_COUNT: Final = 512  # per intersection; of two IDs with one remainder, the later has none
+# The size of an intersection's hash table is prime, since object IDs share powers of two.
+_TRAIL_COUNT: Final = 509
+_PROBE_COUNT, _PROBE_STRIDE = 4, 127
+_NO_TRAIL: Final = -1
 _NO_OBJECT: Final = -1
 
 _TRAIL: Final = np.dtype(
@@ -68,10 +71,25 @@ def create_trails(
 
 
 @internal_kernel
+def _find_trail(records: Records, object_id: int, frame: int) -> int:
+    """Return the index of the object's trail, or else of an expired one, or else _NO_TRAIL."""
+    expired_index = _NO_TRAIL
+    for probe in range(_PROBE_COUNT):
+        index = (object_id + probe * _PROBE_STRIDE) % _TRAIL_COUNT
+        if frame - records[index]["frame"] <= _MAX_GAP_FRAMES:
+            if records[index]["object_id"] == object_id:
+                return index
+        elif expired_index == _NO_TRAIL:
+            expired_index = index
+    return expired_index
+
+
+@internal_kernel
 def _add_report(trails: Trails, pole: int, object_id: int, frame: int) -> None:
-    trail = trails.records[trails.intersection_rows[pole], object_id % _TRAIL_COUNT]
-    if trail["object_id"] == object_id and trail["frame"] == frame:
-        trail["newer_masks"] |= np.uint64(trails.pole_bits[pole])
+    records = trails.records[trails.intersection_rows[pole]]
+    index = _find_trail(records, object_id, frame)
+    if index != _NO_TRAIL and records[index]["frame"] == frame:
+        records[index]["newer_masks"] |= np.uint64(trails.pole_bits[pole])
 
 
 @internal_kernel
@@ -92,14 +110,15 @@ def _advance_trails(
     """Add the delayed positions of the objects of intersection row, and open frame's entries."""
     for index in range(objects.offsets[row], objects.offsets[row + 1]):
         object_id = np.int64(objects.object_ids[index])
-        trail = records[object_id % _TRAIL_COUNT]
+        trail_index = _find_trail(records, int(object_id), frame)
+        if trail_index == _NO_TRAIL:
+            continue
+        trail = records[trail_index]
         if frame - trail["frame"] > _MAX_GAP_FRAMES:
             trail["object_id"], trail["newer_masks"], trail["older_masks"] = object_id, 0, 0
             trail["added_cell"] = NO_CELL
             for position in range(_HISTORY_LENGTH):
                 trail["cells"][position] = NO_CELL
-        elif trail["object_id"] != object_id:
-            continue
         _add_delayed_position(trail, cells, frame, impaired_mask)
         trail["newer_masks"] <<= np.uint64(8)
         oldest_mask = trail["newer_masks"] >> np.uint64(8 * _DELAY_FRAMES)
