@@ -17,7 +17,8 @@ or have had no grant. Using them where they differ had left residual wrong answe
 2. A is cut off after its own vote, and B and C decide w. All lose power, C returns with an older disk, and B stays down.
 
 A and C are equal in both runs, so they can neither serve v nor rule it out, and B will tell. This holds where A proposed v and the absent member voted.
-If the other voter is one of the two, its vote is a proof, and they could serve it. They still answer 503, because they cannot show that it is on two disks, as every served result must be.
+If the other voter is one of the two, its vote is a proof, and they could serve it. They still answer 503, because two fenced members are no quorum for any round.
+We had argued that they cannot show that it is on two disks. A tester model refuted that for the case in which both voted. So this part is a defect in availability, not a limit of the fault model.
 
 ## `restore_beside`, and a power failure that costs a disk
 

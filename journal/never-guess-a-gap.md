@@ -56,3 +56,18 @@ The witness rule hides six planted faults in the fence and in the detection of c
 
 A store to its memory mapping blocked the event loop while that volume was frozen. We had assumed that each vote must wait for the record.
 No outcome depends on it any more, so a thread writes it 200 ms later. That costs at most five wake-ups a second for each replica.
+
+## Results
+
+Failed schedules of 2,000, from `python -m polefuse.simulation.schedules run --kind KIND --count 2000 --first-seed SEED`:
+
+| Code | First seed | `accident` | `compound` | `register` |
+|---|---|---|---|---|
+| Before, with the old checkers | 41000000 | 0 | 11 | 8 |
+| With the witness rule | 42000000 | 0 | 0 | 1, the checker's error above |
+| 567753b7, with the stricter `check_lost_frames` | 43000000 | 0 | 0 | 0 |
+
+The rows are not one experiment: the contract and its checkers changed too, and so did [the plans' settings](plans-name-their-settings.md).
+
+14 earlier reproductions of storage, history and backup bugs held on real processes at a9862e25. Their restores got `--keep-credentials`, and two were [adapted to the new retention](retention-at-least.md).
+The one that starts release 0.1.0 first timed out in that release's start on a busy host, and held when repeated on later code.

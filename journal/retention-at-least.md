@@ -15,3 +15,6 @@ It still had three known issues (`lower_retention`, `expires`, `expiry_boundary`
 **Costs.** A replica that is cut off serves expired frames until it reconnects, and a restore brings them back until they expire again. Connected replicas differ by under a second.
 
 `Learner` also stored history, streamed decisions, saved epochs and expired frames. Those jobs are now `HistoryWriter`, `DecisionStream`, `EpochLog` and `Retention`.
+
+Two reproductions on real processes had demanded the old promise. They now demand an identical result or HTTP 410 at first, and only 410 later.
+A lone replica served all 100 expired frames unchanged, and none 5 s after its peers had started. After a restore, each of 284 was unchanged or expired, and all were expired 35 s later.
