@@ -87,8 +87,11 @@ def evaluate_prior(
     if log_odds:
         gross_peak = min(gross_peak * math.exp(log_odds), _MAX_GROSS_PEAK)
     density = weighted_precision = 0.0
-    components = (1 - gross_peak, sigma), (_WIDE_ODDS / _WIDE_FACTOR, _WIDE_FACTOR * sigma)
-    for peak, width in (*components, (gross_peak, _GROSS_SIGMAS[column])):
+    for peak, width in (
+        (1 - gross_peak, sigma),
+        (_WIDE_ODDS / _WIDE_FACTOR, _WIDE_FACTOR * sigma),
+        (gross_peak, _GROSS_SIGMAS[column]),
+    ):
         term = peak * math.exp(-0.5 * min((deviation / width) ** 2, 200.0))
         density += term
         weighted_precision += term / width**2
