@@ -24,7 +24,7 @@ def tabulate_abstains(tables):
 def test_small_budget_causes_only_rare_abstains_that_are_shorter_than_the_fail_safe_time(tmp_path):
     document = {"duration_s": 6, "site": {"intersections": 25, "budget_mbit_s": 0.25}}
     is_abstain = tabulate_abstains(record_tables(document, tmp_path))
-    assert is_abstain.mean() < 0.01
+    assert is_abstain.sum() <= 7  # of 1,500, as in release 0.3.0
     assert not np.lib.stride_tricks.sliding_window_view(is_abstain, 5, axis=1).all(axis=2).any()
 
 
