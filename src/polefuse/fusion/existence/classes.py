@@ -30,6 +30,9 @@ _LOG_PRIOR: Final = 0.3 * np.log(CLASS_PRIOR)
 _SCORE_SLOPE: Final = 3.0  # a detector must label every candidate, also one that it doubts
 _LOW_SCORE_MARGIN: Final = 0.67  # a token this far below its view's mean log-odds counts half
 _MIN_STEADY_LABEL_S: Final = 0.15
+_LABEL_RETENTION: Final = 0.98  # per token
+_MIN_RIVAL_SHARE: Final = 0.25
+_MIN_RIVAL_COUNT: Final = 1.5
 # The evidence against a pedestrian per m/s above this speed, once this many tokens have shown it.
 _SPEED_SLOPE: Final = 2.0
 _MAX_RUNNING_SPEED_M_S: Final = 5.0
@@ -50,6 +53,34 @@ def add_label(state: ModelState, view: Record, token: Record, log_odds: float, f
         best = max(best, evidence[index])
     for index in range(CLASS_COUNT):
         evidence[index] = max(evidence[index] - best, -parameters.class_saturation_s)
+
+
+@internal_kernel
+def count_label(belief: Record, token: Record, log_odds: float) -> None:
+    """Add the label of a camera's likely token to the belief's label_counts."""
+    if token.sensor_index == 0 and log_odds > LIKELY_LOG_ODDS:
+        label_index = 0
+        for index in range(CLASS_COUNT):
+            belief.label_counts[index] *= _LABEL_RETENTION
+            if token.class_evidence[index] > token.class_evidence[label_index]:
+                label_index = index
+        belief.label_counts[label_index] += 1
+
+
+@internal_kernel
+def find_rival_class(slot: Record, belief: Record) -> int:
+    """Return the most frequent other label, or NO_CLASS if it is rare.
+
+    Labels that alternate at random saturate the posterior, although they decide nothing.
+    """
+    total, rival_index = 0.0, NO_CLASS
+    for index in range(CLASS_COUNT):
+        total += belief.label_counts[index]
+    count = max(_MIN_RIVAL_SHARE * total, _MIN_RIVAL_COUNT)
+    for index in range(CLASS_COUNT):
+        if index != slot.estimate.class_index and belief.label_counts[index] > count:
+            rival_index, count = index, belief.label_counts[index]
+    return rival_index
 
 
 @internal_kernel

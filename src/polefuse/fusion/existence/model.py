@@ -4,7 +4,12 @@ from typing import Final
 
 import numpy as np
 
-from polefuse.fusion.existence.classes import add_label, estimate_class
+from polefuse.fusion.existence.classes import (
+    add_label,
+    count_label,
+    estimate_class,
+    find_rival_class,
+)
 from polefuse.fusion.existence.duplicates import update_duplicate
 from polefuse.fusion.existence.mispairing import record_step
 from polefuse.fusion.existence.odds import add_coincidence, estimate_existence
@@ -62,6 +67,7 @@ def _add_token(workspace: Workspace, state: ModelState, token: Record) -> None:
     add_score(state, belief, view, log_odds, frame)
     add_position(view, table.slots[index], token)
     add_label(state, view, token, log_odds, frame)
+    count_label(belief, token, log_odds)
     view.token_index, view.token_frame = token.index, frame
     belief.token_count = min(belief.token_count + 1, _MAX_TOKEN_COUNT)
 
@@ -104,7 +110,11 @@ def _update_beliefs(workspace: Workspace, state: ModelState, coverage: Coverage)
     beliefs = state.beliefs[: counters.slot_limit]  # with the slots of splits
     for index, belief in enumerate(beliefs):
         if belief.is_active:
-            estimate_class(state, table.slots[index], index, counters.frame)
+            slot = table.slots[index]
+            estimate_class(state, slot, index, counters.frame)
+            is_stale = slot.hidden_class_index == slot.estimate.class_index
+            if is_stale or slot.hidden_class_index == NO_CLASS:
+                slot.hidden_class_index = find_rival_class(slot, belief)
     for index, belief in enumerate(beliefs):
         if belief.is_active:
             slot, original_index = table.slots[index], update_duplicate(workspace, state, index)

@@ -8,7 +8,7 @@ from typing import Final
 import numpy as np
 
 from polefuse.codec.detection_tokens import CLASS_SIZES_M
-from polefuse.constants import BUS, CAR, PEDESTRIAN
+from polefuse.constants import BUS, CAR, CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.existence.bodies import Body, compare_bodies
 from polefuse.fusion.existence.classes import get_label
 from polefuse.fusion.existence.sensors import get_bias_variance, record_bias
@@ -108,6 +108,8 @@ def _shift_slot(workspace: Workspace, state: ModelState, index: int) -> None:
     # The links hold each sensor's errors for the old position.
     slot.link_count, slot.is_deferred = 0, False
     clear_record(table.sums[index])
+    for class_index in range(CLASS_COUNT):
+        state.beliefs[index].label_counts[class_index] = 0
     state.beliefs[index].distinct_evidence = state.parameters[0].max_distinct_evidence
 
 

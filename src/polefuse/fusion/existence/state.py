@@ -52,6 +52,7 @@ VIEW_DTYPE: Final = np.dtype(
         # The probabilities that this frame's image has the slot, and that it lacks it.
         *((name, np.float32) for name in ("hit", "miss")),
         ("missed_count", np.float32),  # images since hit_frame
+        ("detection_counts", np.float32, 2),  # its images up to hit_frame, and their hits
         ("mean_log_odds", np.float32),  # of its tokens
         ("score_weight", np.float32),  # the independent tokens in that mean
         ("support", np.float32),  # evidence that it follows the slot, and did not hit it by chance
@@ -86,6 +87,7 @@ BELIEF_DTYPE: Final = np.dtype(
         ("seed_class_index", np.int32),  # NO_CLASS unless another owner has published it
         ("step_m_s", np.complex64),  # from its first token to its newest
         ("category", np.int32),  # 0 for a motor vehicle, and otherwise 1
+        ("label_counts", np.float32, CLASS_COUNT),  # of its cameras' recent likely tokens
         ("miss_evidence", np.float32),  # of all views but the owner
         ("real_probability", np.float32),
     ],

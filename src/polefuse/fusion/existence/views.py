@@ -5,6 +5,7 @@ from typing import Final
 
 from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.existence.sensors import (
+    add_sample,
     get_detection_probability,
     get_real_mean,
     record_repeat,
@@ -35,6 +36,11 @@ _SEED_FACTOR: Final = 2.0
 _MAX_CLUTTER_TOKEN_COUNT: Final = 2
 _MAX_FALSE_SCORE_WEIGHT: Final = 3.0  # of one slot
 _HIT_RATE_TIME_S: Final = 2.0
+# A view's own detection probability: the weight of its sensor's, the most images that it covers,
+# and the longest run of misses that counts. A longer one is an occlusion.
+_PRIOR_DETECTION_COUNT: Final = 10.0
+_MAX_DETECTION_COUNT: Final = 100.0
+_MAX_RECOVERED_COUNT: Final = 20.0
 
 
 @internal_kernel
@@ -160,6 +166,22 @@ def _update_support(state: ModelState, index: int) -> None:
 
 
 @internal_kernel
+def _record_hit(view: Record) -> None:
+    """Count a hit and the misses before it, which were no departure."""
+    if view.missed_count < _MAX_RECOVERED_COUNT:
+        image_count = view.missed_count + 1
+        add_sample(view.detection_counts, 1 / image_count, image_count, _MAX_DETECTION_COUNT)
+
+
+@internal_kernel
+def _get_view_detection_probability(sensor: Record, view: Record) -> float:
+    """Return the sensor's detection probability, or a lower one if it often misses this slot."""
+    prior = get_detection_probability(sensor)
+    hit_count = view.detection_counts[1] + _PRIOR_DETECTION_COUNT * prior
+    return float(min(hit_count / (view.detection_counts[0] + _PRIOR_DETECTION_COUNT), prior))
+
+
+@internal_kernel
 def update_views(workspace: Workspace, state: ModelState, index: int, coverage: Coverage) -> None:
     """Apply this frame's hits and misses to the views of slot index and to its belief."""
     belief, parameters = state.beliefs[index], state.parameters[0]
@@ -175,11 +197,13 @@ def update_views(workspace: Workspace, state: ModelState, index: int, coverage: 
         lag_frames = count_frames(view.hit_frame, belief.hit_frame)
         if lag_frames <= _RECENT_FRAMES or belief.token_count == 0:
             # The misses of a fast sensor come in runs, so their evidence has a greatest rate.
-            evidence = -math.log(1 - get_detection_probability(sensor))
+            evidence = -math.log(1 - _get_view_detection_probability(sensor, view))
             evidence = min(evidence, parameters.departure_rate * sensor.period_s)
             departure_evidence += view.miss * evidence
             recent_count += 1
         view.missed_count += view.miss
+        if view.hit and view.score_weight > 1:
+            _record_hit(view)
         if is_present:
             view.hit_frame, view.missed_count, has_hit = frame, 0.0, True
         support = view.support + parameters.hit_support * view.hit
