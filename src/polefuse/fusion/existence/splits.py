@@ -166,6 +166,8 @@ def check_split(workspace: Workspace, state: ModelState, index: int) -> None:
     second, log_odds, slot.hidden_class_index = first, state.parameters[0].split_log_odds, NO_CLASS
     is_pedestrian = slot.estimate.class_index == PEDESTRIAN
     is_moving = get_speed(slot.estimate) > _MIN_SPEED_M_S
+    if belief.view_count == 0:  # a seeded slot, before its first view check
+        return
     owner_class_index = _get_class(slot, views[first])
     for view_index, view in enumerate(views):
         if not _is_steady(view):
