@@ -179,10 +179,7 @@ def estimate_existence(workspace: Workspace, state: ModelState, index: int) -> N
     belief, parameters, estimate = state.beliefs[index], state.parameters[0], slot.estimate
     odds = _compute_false_odds(state, slot, index, frame)
     odds += _convert_to_odds(belief.duplicate_log_odds)
-    # A false source that has lasted long is permanent, and ends no sooner than a road user.
-    age_s = count_frames(belief.birth_frame, belief.hit_frame) * FRAME_PERIOD_S
-    share = parameters.false_departure_share / (1 + (age_s / parameters.permanent_age_s) ** 2)
-    departure_odds = parameters.departure_odds + share * odds
+    departure_odds = parameters.departure_odds + parameters.false_departure_share * odds
     departure_odds += _convert_to_odds(belief.clutter_log_odds) * (belief.token_count > 0)
     departure_odds *= _convert_to_odds(belief.departure_evidence) - 1
     belief.real_probability = 1 / (1 + odds + departure_odds)

@@ -80,7 +80,6 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     # That a road user has left, before its misses; a false source ends sooner.
     departure_odds: Positive = 0.0025
     false_departure_share: Positive = 0.4
-    permanent_age_s: Positive = 5.0  # at which that share has halved
     departure_rate: Positive = 6.0  # the most evidence per second from one sensor's misses
     coasting_distance_m: Positive = 2.3  # a missed slot with this uncertainty has half its score
 
