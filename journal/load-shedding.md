@@ -244,3 +244,10 @@ The parts were added in quick succession on a noisy rig, and their own gains wer
 | A worker that was not ready built its status four times a second | 11% of the CPU time in a collapse. It now reports only changes. |
 | Start an overload at half of the frames | Workers that cheaper plans relieve kept abstaining for seconds. It now starts with all frames. |
 | Lower the share whenever a decision takes 200 ms | 40 / 59 / 1 at 1.2, and still falling. Below 77%, only a late frame now lowers it. |
+
+## A held abstain and a lagging timer
+
+A shed frame that is decided early waits for the next frame, or for a timer 60 ms before its deadline. With timers that lagged by 134 ms and no other wake-up, it was published after 272 ms.
+The test had passed by chance, until a change to the calibration moved its trajectory. A timer that lags by 60 ms or more now publishes the held frames at once.
+In virtual time, over 20 overloads of 60 frames with lags of 100 to 195 ms per frame, late outcomes after the first five fell from 9 to 3, for 0.2% more publications.
+We have not examined those three, nor measured the change on real processes.

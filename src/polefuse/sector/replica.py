@@ -157,6 +157,8 @@ class SectorReplica:
         close_ns = self._proposer.deadline_ns - self.clock_offset_ns
         batch_ns = min(self._batch_deadline_ns, close_ns)
         self._load.record_timer(batch_ns, now.monotonic_ns)
+        if (early := self._early_abstains).deadline_ns != NEVER_NS:
+            early.advance_deadline(time_ns, now.monotonic_ns - self.get_deadline_ns())
         if now.monotonic_ns >= batch_ns:
             self._process_batch(time_ns)
         if now.monotonic_ns >= self._replica.get_deadline_ns():

@@ -94,6 +94,12 @@ class EarlyAbstains:
         self._held.append(decision)
         self._update_deadline()
 
+    def advance_deadline(self, time_ns: int, timer_lag_ns: int) -> None:
+        """Make the release due now if a timer that lags by timer_lag_ns would miss DEADLINE_NS."""
+        capture_ns = self._get_capture_ns(self._held[0].frame)
+        if capture_ns <= time_ns and self.deadline_ns + timer_lag_ns >= capture_ns + DEADLINE_NS:
+            self.deadline_ns = min(self.deadline_ns, time_ns)
+
     def release_decisions(self, time_ns: int = NEVER_NS) -> list[Decision]:
         """Return the held decisions of the frames that were captured by time_ns."""
         count = sum(self._get_capture_ns(item.frame) <= time_ns for item in self._held)
