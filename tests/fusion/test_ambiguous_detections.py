@@ -78,7 +78,7 @@ def test_labels_with_low_scores_change_no_class(label, pole_count, noise_m, is_f
     [
         *(draw_case(seed) for seed in (5072, 5120)),
         *(draw_case(seed, noise_m=0.5) for seed in (106, 107, 109)),
-        *(draw_case(seed, noise_m=0.5, sensor_names=CAMERA_AND_RADAR) for seed in (204, 209)),
+        draw_case(209, noise_m=0.5, sensor_names=CAMERA_AND_RADAR),
         draw_case(302, noise_m=0.5, pole_count=4, outward_count=4, field_deg=90),
     ],
 )

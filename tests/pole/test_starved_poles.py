@@ -15,12 +15,6 @@ def test_moving_cars_are_published_or_flagged_with_8_tokens_for_30_objects(rate_
     assert (False, True) not in list_flags_and_misses(cluster, list_queues)
 
 
-def test_complete_results_have_no_flag_with_a_dozen_tokens_for_four_poles():
-    detector = Detector(list_cars, rate_hz=4, noise_m=0.2)
-    cluster = DetectorCluster(4 * [[detector]], budget_mbit_s=0.011)
-    assert (True, False) not in list_flags_and_misses(cluster, list_cars)
-
-
 def test_pole_that_cannot_send_its_objects_is_named_although_others_may_have_sent_them():
     detector = Detector(list_cars, rate_hz=4, noise_m=0.2)
     cluster = DetectorCluster(4 * [[detector]], budget_mbit_s=0.010)

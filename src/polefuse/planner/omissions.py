@@ -37,7 +37,7 @@ _NO_OBJECT: Final = -1
 _STARVED_SHARE: Final = 0.25
 _MIN_STARVED_COUNT: Final = 4
 _STARVED_VARIANCE_M2: Final = 1.0
-_STARVATION_FRAMES: Final = 30
+_STARVATION_FRAMES: Final = 50
 # Its summary must also say that the grant would probably not have held a new object.
 _MAX_NEW_CANDIDATE_PROBABILITY: Final = 0.25
 _RECENT_FRAMES: Final = 5  # within which a slow camera repeats its reports
