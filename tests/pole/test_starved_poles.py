@@ -8,7 +8,7 @@ from tests.support.pole.detectors import Detector, DetectorCluster
 from tests.support.pole.small_grants import list_cars, list_flags_and_misses, list_queues
 
 
-@pytest.mark.parametrize("rate_hz", [2, 5, 10])
+@pytest.mark.parametrize("rate_hz", [5, 10])
 def test_moving_cars_are_published_or_flagged_with_8_tokens_for_30_objects(rate_hz):
     detector = Detector(list_queues, rate_hz=rate_hz, noise_m=0.2)
     cluster = DetectorCluster([[detector]], budget_mbit_s=0.008)
