@@ -166,6 +166,7 @@ def test_survey_duplicates_no_shared_object(pole_count, rows, distance_m, turn_d
     cluster = DetectorCluster([[Detector(list_waiting_users)]] * pole_count)
     counts = count_errors_of_a_survey(cluster, list_waiting_users, rows, distance_m, turn_deg)
     assert counts["road_users"] and not counts["missed"] + counts["false"]
+    assert counts["incomplete"] >= 3 or (len(rows), turn_deg) == (pole_count, 0)
     frames = sorted(cluster.outcomes)
     before, after = (
         get_positions(unpack_outcome(cluster.outcomes[frames[index]]), 0) for index in (-25, -1)

@@ -246,11 +246,12 @@ class SectorPipeline:
             motions = self._compute_object_motions()
             objects = outcomes.extract_objects(frame, motions)
             is_uneven = np.isin(self.layout.intersection_ids, outcomes.find_uneven_motions(frame))
-            objects, is_uncertain = limit_scores(objects, is_uneven, motions)
+            objects = limit_scores(objects, is_uneven, motions)[0]
             hazards = outcomes.extract_hazards(self.layout.intersection_ids)
             self.fusion.seed_slots(outcomes.result_frame, objects, hazards)
             has_result = outcomes.find_results(self.layout.intersection_ids)
-            self._recovery.record_results(outcomes.result_frame, has_result & ~is_uncertain)
+            # A survey that moves poles apart may leave copies of objects, until tokens refute them.
+            self._recovery.record_results(outcomes.result_frame, has_result & ~is_uneven)
         self.predecessor = None
         if fused_frame is not None and frame - fused_frame > _MAX_PLANNER_IDLE_FRAMES:
             self._planner = SectorPlanner(self.layout, self._bundle, self._policy, self.fusion)
