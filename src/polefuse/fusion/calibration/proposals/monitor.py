@@ -11,13 +11,15 @@ import numpy as np
 from polefuse.fusion.calibration.agreement import PROBABLE_AGREEMENT, SEARCH_THRESHOLDS
 from polefuse.fusion.calibration.proposals.attribution import assess_group
 from polefuse.fusion.calibration.proposals.reconciliation import PairSearch, get_pairs, verify_pair
-from polefuse.fusion.calibration.state import CalibrationState
+from polefuse.fusion.calibration.state import MAX_MEMBERS, CalibrationState
 
 _MAX_STEPS_PER_FRAME: Final = 10
-# Steps are paid from a credit, which bounds their mean CPU time but allows a burst. A search has
-# about 25. Pairs that have been searched in vain leave half of the credit for a new fault.
+# Steps are paid from a credit, which bounds their mean CPU time but allows a burst. A search has 10
+# to 25. The less credit is left, the more suspicion a search needs, which saves it for real faults.
 _CREDIT_PER_FRAME: Final = 0.5
 _MAX_CREDIT: Final = 3000.0
+_RESERVED_SHARE: Final = 0.7  # of the credit, which pairs that were searched in vain leave
+_VERIFICATION_SHARE: Final = 0.25
 _VERIFICATION_RANK: Final = 0.5  # among the numbers of failed searches
 _MAX_URGENT_RANK: Final = 1
 
@@ -69,35 +71,34 @@ class ProposalMonitor:
 
     def _select_search(self) -> Iterator[None] | None:
         """Return the steps for the due pair with the fewest failed searches."""
-        groups, best = self._state.groups, None
-        max_rank = _MAX_URGENT_RANK if self._credit < _MAX_CREDIT / 2 else np.inf
-        for group_row in np.flatnonzero(groups["needs_search"]).tolist():
-            group = groups[group_row]
-            pairs = get_pairs(group)  # [witness, suspect]
-            ranks = pairs["failed_search_count"]
-            priorities = pairs["suspicions"].max(axis=2) / SEARCH_THRESHOLDS[ranks]
-            is_probable = (pairs["agreement"] > PROBABLE_AGREEMENT) & ~pairs["is_verified"]
-            ranks = np.where(is_probable, _VERIFICATION_RANK, ranks)
-            is_due = (priorities > 1) & (ranks <= max_rank) & ~is_probable
-            is_due |= is_probable & (self._credit > _MAX_CREDIT / 4)
-            is_due[self._state.monitors["is_excluded"][group["pole_rows"][: len(pairs)]]] = False
-            group["needs_search"] = is_due.any()
-            # A faulty pole disagrees with all others, so its column has the largest sum.
-            totals = priorities.sum(axis=0) + priorities
-            for witness, suspect in np.argwhere(is_due).tolist():
-                rank = ranks[witness, suspect], -totals[witness, suspect]
-                option = (*rank, group_row, suspect, witness)
-                best = min(best or option, option)
-        if best is None:
-            return None
-        return (self._verify_pair if best[0] == _VERIFICATION_RANK else self._search_pair)(
-            *best[2:]
+        groups, credit_share = self._state.groups, self._credit / _MAX_CREDIT
+        group_rows = np.flatnonzero(groups["needs_search"])
+        pairs = groups["pairs"].reshape(-1, MAX_MEMBERS, MAX_MEMBERS)  # [group, witness, suspect]
+        suspicions, ranks = (
+            pairs["suspicions"][group_rows],
+            pairs["failed_search_count"][group_rows],
         )
+        priorities = np.maximum(suspicions[..., 0], suspicions[..., 1]) / SEARCH_THRESHOLDS[ranks]
+        is_due = priorities * credit_share > 1
+        is_due &= (ranks <= _MAX_URGENT_RANK) | (credit_share > _RESERVED_SHARE)
+        is_probable = pairs["agreement"][group_rows] > PROBABLE_AGREEMENT
+        is_probable &= ~pairs["is_verified"][group_rows]
+        is_due = np.where(is_probable, credit_share > _VERIFICATION_SHARE, is_due)
+        is_due[self._state.monitors["is_excluded"][groups["pole_rows"][group_rows]]] = False
+        groups["needs_search"][group_rows] = is_due.any(axis=(1, 2))
+        if not is_due.any():
+            return None
+        ranks = np.where(is_probable, _VERIFICATION_RANK, ranks)
+        # A faulty pole disagrees with all others, so its column has the largest sum.
+        totals = priorities.sum(axis=1, keepdims=True) + priorities
+        best = np.lexsort((-totals[is_due], ranks[is_due]))[0]
+        index, witness, suspect = np.argwhere(is_due)[best].tolist()
+        run_steps = self._verify_pair if is_probable[index, witness, suspect] else self._search_pair
+        return run_steps(int(group_rows[index]), suspect, witness)
 
     def _verify_pair(self, group_row: int, suspect: int, witness: int) -> Iterator[None]:
-        yield
         is_refuted = verify_pair(self._state, self._state.groups[group_row], suspect, witness)
-        if is_refuted and self._credit > _MAX_CREDIT / 2:
+        if is_refuted and self._credit > _RESERVED_SHARE * _MAX_CREDIT:
             yield
             yield from self._search_pair(group_row, suspect, witness)
 
