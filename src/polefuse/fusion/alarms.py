@@ -60,12 +60,13 @@ def _has_only_doubtful_poles(table: SlotTable, poles: RecordArray, index: int) -
 def _may_be_misplaced(table: SlotTable, poles: RecordArray, pair: Record) -> bool:
     """Return whether the members' offset depends on the pose of a doubtful pole.
 
-    A pole that sees both measures that offset correctly, whatever its pose.
+    A pole that sees both measures that offset correctly, whatever its pose. A past view
+    does not count, because a slot may since have taken another pole's misplaced road user.
     """
     first, second = pair.vehicle_index, pair.other_index
     is_doubtful = _has_only_doubtful_poles(table, poles, first)
     is_doubtful |= _has_only_doubtful_poles(table, poles, second)
-    return is_doubtful and not has_shared_view(table, first, second)
+    return is_doubtful and not has_shared_view(table, first, second, False)
 
 
 @kernel

@@ -45,8 +45,13 @@ def _is_on_one_path(first_slot: Record, second_slot: Record) -> bool:
 
 
 @internal_kernel
-def has_shared_view(table: SlotTable, first_index: int, second_index: int) -> bool:
-    """Return whether a pole has both slots in its newest view, or tracked both at once."""
+def has_shared_view(
+    table: SlotTable, first_index: int, second_index: int, counts_past: bool
+) -> bool:
+    """Return whether a pole has both slots in its newest view.
+
+    With counts_past, it suffices that a pole once tracked both at the same time.
+    """
     first, frame = table.slots[first_index], table.counters[0].frame
     for link_index in range(first.link_count):
         other_index = find_link(table.slots[second_index], first.link_pole_rows[link_index])
@@ -58,7 +63,7 @@ def has_shared_view(table: SlotTable, first_index: int, second_index: int) -> bo
             count_frames(link.first_frame, frame), count_frames(other.first_frame, frame)
         )
         end_age = max(count_frames(link.frame, frame), count_frames(other.frame, frame))
-        if start_age - end_age >= _MIN_OVERLAP_FRAMES:
+        if counts_past and start_age - end_age >= _MIN_OVERLAP_FRAMES:
             return True
         # A summary keeps both links of a candidate alive after it has changed slots.
         is_shared = link.alive_frame == other.alive_frame and link.token_index != other.token_index
@@ -75,5 +80,5 @@ def may_be_delayed_copy(table: SlotTable, first_index: int, second_index: int) -
     return (
         is_motorized == (get_motor_probability(second.estimate) > 0.5)
         and _is_on_one_path(first, second)
-        and not has_shared_view(table, first_index, second_index)
+        and not has_shared_view(table, first_index, second_index, True)
     )

@@ -27,7 +27,7 @@ def test_poles_that_move_at_a_settled_intersection_are_reported_within_2_s(angle
     assert not is_reported[:, ~is_moved].any()
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(8))
 def test_intersection_with_four_wrong_surveys_stays_ambiguous(seed):
     layout, batches, _ = simulate_world(seed=seed, site={"intersections": 2})
     for row, offset_xy_m in enumerate([(3, 0), (0, 3), (-3, 0), (0, -3)]):

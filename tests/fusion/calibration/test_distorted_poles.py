@@ -5,9 +5,8 @@ import pytest
 from tests.support.fusion.distorted_poles import DISTORTIONS, DistortedSite, check_exclusion
 
 
-@pytest.mark.parametrize(
-    ("seed", "distortion_name"), list(zip((1, 2, 1, 2), DISTORTIONS, strict=True))
-)
+@pytest.mark.parametrize("distortion_name", DISTORTIONS)
+@pytest.mark.parametrize("seed", [1, 2])
 def test_distorted_pole_is_excluded_until_its_repair(seed, distortion_name):
     site = DistortedSite(seed, distortion_name)
     check_exclusion(site)

@@ -216,8 +216,8 @@ def test_irreconcilable_poles_are_excluded_and_come_back(fault):
     assert not (fusion.pole_health.is_misaligned | fusion.pole_health.is_stale).any()
 
 
-@pytest.mark.parametrize("divisor", [1.7, 2.4])
-@pytest.mark.parametrize("start_frame", [26, 32])
+@pytest.mark.parametrize("divisor", [1.7, 1.9, 2.1, 2.4])
+@pytest.mark.parametrize("start_frame", [26, 28, 30, 32])
 def test_pole_with_scaled_positions_makes_no_healthy_pole_late(divisor, start_frame):
     layout, batches, _ = simulate_world()
     coverage = Coverage(np.ones(16, "f"), np.ones((16, 64), "f"), np.zeros((16, 64), bool))

@@ -46,7 +46,7 @@ def test_outward_pole_with_an_empty_view_is_not_excluded():
     assert_no_faults(site, 60)
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(8))
 def test_poles_that_watch_adjacent_lanes_keep_their_survey(seed):
     assert_no_faults(TwoLaneSite(seed), 90)
 
@@ -66,7 +66,7 @@ def create_queue(move_s):
     return [RoadUser(CAR, 1, 0, list(start_m + travels_m)) for start_m in starts_m]
 
 
-@pytest.mark.parametrize("pole_count", [1, 4])
+@pytest.mark.parametrize("pole_count", [1, 2, 4])
 @pytest.mark.parametrize("gap_s", [0.1, 1.0, 2.0, 3.0])
 def test_queue_that_moves_up_unobserved_moves_no_pole(pole_count, gap_s):
     site = DetectionSite(Case(pole_count=pole_count), [create_queue(gap_s)])
@@ -79,13 +79,9 @@ def test_queue_that_moves_up_unobserved_moves_no_pole(pole_count, gap_s):
     assert not site.get_fusion().pole_health.is_ambiguous.any()
 
 
-@pytest.mark.parametrize(
-    ("turn_deg", "shift_m", "field_deg", "has_gap"),
-    [
-        *((10, 0, 90, False), (-30, 0, 360, False), (0, 3, 360, False), (5, 3j, 90, False)),
-        *((10, 0, 360, True), (-30, 0, 90, True), (0, 3, 90, True), (5, 3j, 360, True)),
-    ],
-)
+@pytest.mark.parametrize("has_gap", [False, True])
+@pytest.mark.parametrize("field_deg", [90, 360])
+@pytest.mark.parametrize(("turn_deg", "shift_m"), [(10, 0), (-30, 0), (0, 3), (5, 3j)])
 def test_knocked_pole_is_corrected_or_excluded(turn_deg, shift_m, field_deg, has_gap):
     site = DetectionSite(Case(seed=5, duration_s=60, field_deg=field_deg, scores=(0.6, 0.9)))
     assert_no_faults(site, 20)

@@ -54,7 +54,7 @@ def test_car_that_brakes_beyond_the_view_of_its_followers_poles_raises_an_alarm(
     assert not scene.fusion.pole_health.is_stale.any()
 
 
-@pytest.mark.parametrize(("delay_s", "speed_m_s"), [(0.3, 1.2), (0.6, 1.2), (1.5, 1.2)])
+@pytest.mark.parametrize(("delay_s", "speed_m_s"), [(0, 1.2), (0.3, 1.2), (0.6, 1.2), (1.5, 1.2)])
 def test_latency_is_found_from_pedestrians_alone_and_so_is_its_end(delay_s, speed_m_s):
     scene = Scene([])
     for expected_s in (np.array([0, delay_s, 0, 0]), np.zeros(4)):

@@ -22,7 +22,8 @@ from tests.support.fusion.proposals import (
 from tests.support.fusion.shared_road_users import generate_lane
 
 
-@pytest.mark.parametrize(("seed", "starts_s"), [(1, (0, 0, 0, 0)), (2, (0, 0, math.inf, 0))])
+@pytest.mark.parametrize("starts_s", [(0, 0, 0, 0), (0, 0, math.inf, 0)])
+@pytest.mark.parametrize("seed", range(1, 4))
 def test_poles_that_watch_parallel_streets_keep_their_survey(seed, starts_s):
     assert_no_faults(create_parallel_site(seed, starts_s=starts_s), 50)
 
@@ -49,7 +50,7 @@ def test_late_pole_makes_no_pole_of_a_parallel_street_late(seed):
     accept_proposals(site)
 
 
-@pytest.mark.parametrize("seed", [2, 3, 7])
+@pytest.mark.parametrize("seed", [2, 3, 4, 5, 7, 8, 12])
 def test_late_pole_does_not_discard_the_proposal_for_another_pole(seed):
     site = create_parallel_site(seed, lag_s=0.3, starts_s=LATE_STARTS_S)
     site.move_pole(0, 4j, 0)
@@ -67,7 +68,7 @@ def test_poles_keep_their_survey_beside_a_parallel_street_whose_pavement_touches
     assert_no_faults(site, 32)
 
 
-@pytest.mark.parametrize("seed", [194, 198, 201, 206, 208, 215])
+@pytest.mark.parametrize("seed", [194, 198, 201, 203, 206, 208, 215, 233, 282])
 def test_wrong_survey_neither_turns_nor_excludes_a_pole_of_a_parallel_street(seed):
     check_wrong_survey_beside_a_parallel_street(seed)
 

@@ -12,7 +12,7 @@ from tests.support.fusion.shared_road_users import DURATION_S
 
 
 @pytest.mark.parametrize("site_class", [BlindRadarSite, SmallBudgetSite])
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(8))
 def test_adjacent_lanes_with_partial_uploads_keep_their_survey(seed, site_class):
     site = site_class(seed)
     for time_s in range(10, DURATION_S + 1, 10):

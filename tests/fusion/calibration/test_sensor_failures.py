@@ -35,7 +35,7 @@ class CameraFailureSite(DetectionSite):
         return super()._detect_users(sensor, name, users, time_s)
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(4))
 def test_camera_failure_moves_no_pole(seed):
     site = CameraFailureSite(seed, generate_vehicles(seed))
     assert_no_faults(site, 90)

@@ -122,6 +122,10 @@ def _assess_component(group: Record, monitors: RecordArray, members: list[int]) 
     ]
     has_moved = group["movement_log_odds"][members] > MOVED_EVIDENCE
     rotation, shift_m, is_ambiguous = _choose_motion(estimates, accepted, knocked, has_moved)
+    # A jump that was too weak to be applied may raise a doubt, but not settle one.
+    is_knocked = monitors["knock"][rows].any(axis=1)
+    if (has_moved & ~is_knocked).any():
+        is_ambiguous |= _choose_motion(estimates, accepted, knocked, has_moved & is_knocked)[2]
     identity, change = Pose(0j, 1, 0.0), Pose(shift_m, rotation, _choose_delay(estimates, accepted))
     if change != identity:
         estimates = [pose.follow_change(identity, change) for pose in estimates]
@@ -185,3 +189,6 @@ def assess_group(group: Record, monitors: RecordArray) -> None:
     monitors["is_doubtful"][rows] |= (is_unexplained & (link_counts[:, None] <= link_counts)).any(
         axis=1
     )
+    # A pole reports nothing, although the road users of a verified partner cross its view.
+    is_empty = monitors["sighting_count"][rows] == 0
+    monitors["is_doubtful"][rows] |= is_empty & (pairs["is_verified"] & is_contradicted).any(axis=0)
