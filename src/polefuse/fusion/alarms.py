@@ -46,14 +46,16 @@ def _may_be_one_road_user(objects: ObjectTable, pair: Record, slots: RecordArray
 
 
 @internal_kernel
-def _has_only_doubtful_poles(table: SlotTable, poles: RecordArray, index: int) -> bool:
-    slot = table.slots[index]
+def _count_doubtful_poles(table: SlotTable, poles: RecordArray, index: int) -> int:
+    """Return how many doubtful poles see a slot now, or 0 if another pole does too."""
+    slot, count = table.slots[index], 0
     for link_index in range(slot.link_count):
         alive_frame = get_link(table.links, index, link_index).alive_frame
-        is_current = count_frames(alive_frame, slot.alive_frame) <= _MAX_LINK_LAG_FRAMES
-        if is_current and not poles[slot.link_pole_rows[link_index]].is_doubtful:
-            return False
-    return bool(slot.link_count > 0)
+        if count_frames(alive_frame, slot.alive_frame) <= _MAX_LINK_LAG_FRAMES:
+            if not poles[slot.link_pole_rows[link_index]].is_doubtful:
+                return 0
+            count += 1
+    return count
 
 
 @internal_kernel
@@ -64,9 +66,12 @@ def _may_be_misplaced(table: SlotTable, poles: RecordArray, pair: Record) -> boo
     does not count, because a slot may since have taken another pole's misplaced road user.
     """
     first, second = pair.vehicle_index, pair.other_index
-    is_doubtful = _has_only_doubtful_poles(table, poles, first)
-    is_doubtful |= _has_only_doubtful_poles(table, poles, second)
-    return is_doubtful and not has_shared_view(table, first, second, False)
+    first_count = _count_doubtful_poles(table, poles, first)
+    second_count = _count_doubtful_poles(table, poles, second)
+    # A slot that several of them feed may join different road users, and move like neither.
+    if first_count and second_count and first_count != second_count:
+        return True
+    return first_count + second_count > 0 and not has_shared_view(table, first, second, False)
 
 
 @kernel

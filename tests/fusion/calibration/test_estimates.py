@@ -392,3 +392,25 @@ def test_malformed_snapshots_change_nothing():
         calibration.restore_snapshot(snapshot)
         calibration.restore_faults(snapshot)
         assert calibration.pack_snapshot() == expected
+
+
+@pytest.mark.parametrize("angle_deg", [0, 5])
+def test_correct_pole_beside_shifted_ones_is_never_reported(angle_deg):
+    event = {"kind": "degrade_poles", "mode": "misaligned", "at_s": 2}
+    settings = {
+        "duration_s": 25,
+        "site": {"intersections": 9, "budget_mbit_s": 0.09},
+        "sensors": {"profile": "field"},
+        "events": [event | {"angle_deg": angle_deg, "offset_m": 3}],
+    }
+    scenario = parse_scenario(SETTINGS | settings)
+    is_moved = select_poles(scenario, scenario.events[0])
+    is_reported = np.array([health.is_misaligned for health in record_health(scenario)])
+    np.testing.assert_equal(is_reported.any(axis=0), is_moved)
+    np.testing.assert_equal(is_reported[-1], is_moved)
+
+
+def test_common_heading_error_of_5_degrees_is_proposed_to_within_a_degree():
+    layout, batches, _ = simulate_world()
+    health = fuse_batches(survey_wrongly(layout, np.ones(16), 5), batches)[0].pole_health
+    np.testing.assert_allclose(np.degrees(health.heading_error_rad), 5, atol=1)

@@ -22,7 +22,8 @@ def test_pole_that_moves_soon_after_a_first_fault_is_reconciled(seed, shift_m, t
 
 
 @pytest.mark.parametrize(
-    ("seed", "shift_m", "turn_deg"), [(0, 3 + 1j, 20), (2, 3 + 1j, 20), (0, 4j, 0), (1, 3, 5)]
+    ("seed", "shift_m", "turn_deg"),
+    [(0, 3 + 1j, 20), (2, 3 + 1j, 20), (3, 3 + 1j, 20), (0, 4j, 0), (1, 3, 5)],
 )
 def test_displaced_pole_that_becomes_late_is_excluded_alone(seed, shift_m, turn_deg):
     site = OccludedSite(seed, 4, 0.6)

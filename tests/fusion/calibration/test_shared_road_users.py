@@ -60,7 +60,8 @@ def test_pole_that_shares_only_cars_is_reconciled_after_a_knock_during_a_gap(shi
     check_reconciliation(site, 2, 85)
 
 
-@pytest.mark.parametrize(("seed", "starts_s"), [(0, (0, 0, math.inf)), (1, (0, 45)), (2, (0, 45))])
+@pytest.mark.parametrize("starts_s", [(0, 0, math.inf), (0, 45)])
+@pytest.mark.parametrize("seed", range(3))
 def test_pole_that_is_off_or_starts_late_does_not_allow_joining_two_lanes(seed, starts_s):
     site = create_lane_site(seed, starts_s)
     assert_no_faults(site, DURATION_S)

@@ -44,7 +44,13 @@ def collect_sightings(
             pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
             own_tokens = tokens[pole.token_start : pole.token_end]
             _record_summary(monitor, coverage, row)
-            is_complete = coverage.new_candidates[row] == 1
+            # A pole that has no candidates at all may send no complete upload either.
+            is_empty = (
+                not (len(own_tokens) or monitor.alive_mask) and monitor.covered_frame == frame
+            )
+            is_empty &= frame - monitor.upload_frame > _MAX_GAP_FRAMES or not monitor.sighting_count
+            is_empty &= coverage.new_candidates[row] > 0
+            is_complete = coverage.new_candidates[row] == 1 or is_empty
             # covered_frame refers to the working sensors, and coverage to all sensors.
             if monitor.covered_frame == frame:
                 monitor.is_partly_blind = coverage.new_candidates[row] == 0
