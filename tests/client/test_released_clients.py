@@ -22,12 +22,12 @@ def test_no_answer_has_a_field_that_a_released_client_rejects():
         for name, schema in schemas.items()
         if name in RELEASED_FIELDS or schema.get("additionalProperties") is False
     }
-    fields["Pole"].remove("key_salt")  # The next test shows that it is never encoded.
+    fields["Pole"] -= {"key_salt", "latency_ms"}  # The next test shows that neither is encoded.
     assert fields == RELEASED_FIELDS
 
 
-def test_topology_omits_the_key_salt_of_an_added_pole():
-    pole = msgspec.structs.replace(SITE.sectors[0].poles[0], key_salt="salt")
+def test_topology_omits_the_key_salt_and_the_latency_of_a_pole():
+    pole = msgspec.structs.replace(SITE.sectors[0].poles[0], key_salt="salt", latency_ms=200)
     topology = build_topology(replace_poles(SITE, [pole]))
     intersection = msgspec.to_builtins(topology)["sectors"][0]["intersections"][0]
     assert intersection["poles"][0].keys() == RELEASED_FIELDS["Pole"]

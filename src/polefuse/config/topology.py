@@ -75,9 +75,9 @@ class Topology(msgspec.Struct, frozen=True):
     sectors: list[SectorTopology]
 
 
-def _omit_key_salts(intersection: Intersection) -> Intersection:
-    """Released clients reject a Pole with the field key_salt, which is encoded unless empty."""
-    poles = tuple(replace(pole, key_salt="") for pole in intersection.poles)
+def _omit_private_fields(intersection: Intersection) -> Intersection:
+    """Released clients reject a Pole with key_salt or latency_ms, which are encoded if set."""
+    poles = tuple(replace(pole, key_salt="", latency_ms=0) for pole in intersection.poles)
     return replace(intersection, poles=poles)
 
 
@@ -100,7 +100,7 @@ def build_topology(site: Site) -> Topology:
             sector.budget_mbit_s,
             sector.phase_ms,
             [ReplicaUrl(item.node, nodes[item.node].urls[item.worker]) for item in sector.replicas],
-            tuple(map(_omit_key_salts, sector.intersections)),
+            tuple(map(_omit_private_fields, sector.intersections)),
         )
         for sector in site.sectors
     ]

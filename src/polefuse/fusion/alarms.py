@@ -68,8 +68,8 @@ def _may_be_misplaced(table: SlotTable, poles: RecordArray, pair: Record) -> boo
     first, second = pair.vehicle_index, pair.other_index
     first_count = _count_doubtful_poles(table, poles, first)
     second_count = _count_doubtful_poles(table, poles, second)
-    # A slot that several of them feed may join different road users, and move like neither.
-    if first_count and second_count and first_count != second_count:
+    # One member shows that they disagree here, so the other probably joins different road users.
+    if min(first_count, second_count) == 1 < max(first_count, second_count):
         return True
     return first_count + second_count > 0 and not has_shared_view(table, first, second, False)
 

@@ -82,6 +82,7 @@ def _count_misses(
     is_exempt = separate_count > _MIN_SEPARATE_SHARE * row_count
     verified_mask = _find_verified_members(group, member)
     is_exempt &= not verified_mask and group.movement_log_odds[member] <= MOVED_EVIDENCE
+    is_exempt &= not (monitor.is_inconsistent and contradicted_count > separate_count)
     is_exempt |= 2 * matched_count > row_count
     for row in range(scene.starts[group.member_count]):
         offset_m = (get_position(scene, row) - origin_m) * rotation
