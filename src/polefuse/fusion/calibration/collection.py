@@ -37,6 +37,7 @@ def collect_sightings(
     """Set each group's is_due, and update the sightings from the Workspace fusion."""
     state, workspace = reference.value, fusion.value
     slots, poles, tokens = workspace.table.slots, workspace.poles, workspace.tokens
+    reads_detections = workspace.table.parameters[0].reads_detections != 0
     state.sector[0].frame_count += 1
     for group_row, group in enumerate(state.groups):
         group.is_due = (state.sector[0].frame_count - 1 + group_row) % group.period == 0
@@ -44,12 +45,12 @@ def collect_sightings(
             pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
             own_tokens = tokens[pole.token_start : pole.token_end]
             _record_summary(monitor, coverage, row)
-            # A pole that has no candidates at all may send no complete upload either.
+            # A detector that has no candidates at all may send no complete upload either.
             is_empty = (
                 not (len(own_tokens) or monitor.alive_mask) and monitor.covered_frame == frame
             )
             is_empty &= frame - monitor.upload_frame > _MAX_GAP_FRAMES or not monitor.sighting_count
-            is_empty &= coverage.new_candidates[row] > 0
+            is_empty &= coverage.new_candidates[row] > 0 and reads_detections
             is_complete = coverage.new_candidates[row] == 1 or is_empty
             # covered_frame refers to the working sensors, and coverage to all sensors.
             if monitor.covered_frame == frame:
