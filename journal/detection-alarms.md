@@ -75,9 +75,8 @@ A seeded velocity has a deviation of 0.5 m/s instead of 0.14.
 
 With a takeover every 3.7 s, the suite has 81% and 53, against 79% and 92 in 0.3.0. Starts at 2 Hz then have an alarm in 28 of 40 runs, against 30.
 
-A new owner still needs about 1 s to learn the noise and the motion modes again. A takeover 1.4 s before a graze leaves 0.4 s of warning instead of 1.2,
-and one at the end of a left turn caused a false alarm in 20 of 20 runs. In 0.3.0 those were 1.1 s and 4 of 20. Sending the learned noise with the calibration
-snapshot, and seeding the acceleration from two results, are the next things to try.
+A takeover 1.4 s before a graze still left 0.4 s of warning instead of 1.2, and one at the end of a left turn caused a false alarm in 20 of 20 runs.
+In 0.3.0 those were 1.1 s and 4 of 20. [A later entry](late-takeovers.md) has the causes and the fix.
 
 ## What the sensors force
 

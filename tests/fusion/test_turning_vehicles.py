@@ -7,3 +7,13 @@ def test_left_turn_past_a_waiting_truck_causes_fewer_alarms_than_a_reference_fil
     # Positions show the end of a turn late. experiments/reference_alarms.py has alarms in 70%.
     counts = [create_left_turn_site(seed).count_errors(TURN_END_S + 3) for seed in range(20)]
     assert sum(item["alarm"] > 0 for item in counts) <= 10
+
+
+def test_failover_at_the_end_of_the_turn_stays_within_the_same_alarm_rate():
+    alarm_count = 0
+    for seed in range(10):
+        site = create_left_turn_site(seed)
+        site.run_until(site.convert_time(TURN_END_S))
+        del site.replicas[site.owner_node]
+        alarm_count += any(item.hazards.is_alarm.any() for item in site.run_frames(20))
+    assert alarm_count <= 5

@@ -1,7 +1,9 @@
 """Fuses one sector's tokens into objects and hazards, frame by frame."""
 
+from collections.abc import Sequence
 from typing import Final
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,6 +17,7 @@ from polefuse.fusion.existence.model import update_beliefs
 from polefuse.fusion.existence.parameters import read_existence_parameters
 from polefuse.fusion.existence.state import allocate_state
 from polefuse.fusion.interface import Coverage, FusedFrame, PoleHealth, SlotView
+from polefuse.fusion.learned_sensors import LearnedSensors
 from polefuse.fusion.lifecycle import advance_slots
 from polefuse.fusion.networks import decode_networks
 from polefuse.fusion.object_ids import ObjectIds
@@ -35,6 +38,7 @@ _MIN_SCATTER_WEIGHT: Final = 5.0  # fewer samples are shrunk towards 0
 _CERTAIN_SCORE: Final = 0.8  # it stays over 0.5 when it is discounted for publication
 # seed_slots keeps a slot's own state if it is at most this many frames older than the outcome.
 _MAX_RETAINED_AGE_FRAMES: Final = 3
+_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes])
 
 
 def _assume_complete_uploads(pole_count: int, pole_rows: NDArray[np.int64]) -> Coverage:
@@ -86,9 +90,13 @@ class SectorFusion:
         self.pair_features: RecordArray = np.zeros(0, PAIR_FEATURE_DTYPE)
         self._pair_frame = -1
         self.box_corrector: BoxCorrector | None = None
+        self._sensors: LearnedSensors | None = None
         if parameters[0]["reads_detections"]:
             counts = layout.intersection_count, self.slot_count
             self.box_corrector = BoxCorrector(workspace.poles, *counts)
+            self._sensors = LearnedSensors(
+                layout, bundle.hash, workspace.poles, self.box_corrector.evidence
+            )
 
     @property
     def slots(self) -> SlotView:
@@ -176,6 +184,8 @@ class SectorFusion:
             token_lags_s = np.zeros(len(pole_rows), np.float32)
         if len(token_lags_s) != len(pole_rows):
             raise ValueError("pole_rows and token_lags_s have different lengths")
+        if self._sensors:
+            self._sensors.record_headings(pole_rows, measurements)
         if self.box_corrector:
             slots, frames = (
                 self.table.slots[: self._counters["slot_limit"]],
@@ -204,13 +214,33 @@ class SectorFusion:
         self.calibration.observe_frame(frame, coverage)
         return fused
 
+    def pack_snapshot(self) -> bytes:
+        """Return what has been learned about the poles, for a standby or a changed layout."""
+        sensors = self._sensors.pack_state() if self._sensors else (b"", b"")
+        return msgspec.msgpack.encode((self.calibration.pack_snapshot(), *sensors))
+
+    def restore_snapshot(self, snapshot: bytes) -> None:
+        """Continue from another fusion's pack_snapshot. A malformed snapshot changes nothing."""
+        try:
+            calibration, *sensors = _SNAPSHOT_DECODER.decode(snapshot)
+        except msgspec.DecodeError:
+            return
+        self.calibration.restore_snapshot(calibration)
+        if self._sensors:
+            self._sensors.restore_state(*sensors)
+
     def seed_slots(
-        self, frame: int, objects: ObjectTable, hazards: HazardTable | None = None
+        self,
+        frame: int,
+        objects: ObjectTable,
+        hazards: HazardTable | None = None,
+        steady_ids: Sequence[int] = (),
     ) -> None:
         """Continue from the objects that another replica published for frame, with their IDs.
 
         The alarms among hazards continue too. An outcome without objects removes all slots,
-        unless they are at most _MAX_RETAINED_AGE_FRAMES older than frame.
+        unless they are at most _MAX_RETAINED_AGE_FRAMES older than frame. steady_ids are the
+        objects that earlier results show to rest or to keep their velocity.
         """
         if frame < self.newest_frame:
             raise ValueError(f"frame {frame} is before newest_frame {self.newest_frame}")
@@ -241,7 +271,14 @@ class SectorFusion:
         is_selected[np.unique(objects.object_ids, return_index=True)[1]] = True
         is_selected &= ~np.isin(objects.object_ids, slots["object_id"][retained])
         is_new = self.object_ids.find_new_objects(frame, objects.object_ids)
+        is_steady = np.isin(objects.object_ids, steady_ids)
         next_id = int(self._counters["next_object_id"])
-        seed_objects(self.table, self._workspace.grid.centres_xy_m, objects, is_selected, is_new)
+        lacks_headings = np.zeros(self._intersection_count, np.bool_)
+        if self._sensors:
+            lacks_headings = self._sensors.find_intersections_without_headings()
+        centres_xy_m = self._workspace.grid.centres_xy_m
+        seed_objects(
+            self.table, centres_xy_m, objects, is_selected, is_new, is_steady, lacks_headings
+        )
         self._counters["next_object_id"] = next_id  # Seeded slots use none of the numbers.
         self.object_ids.skip_published_ids(frame, objects.object_ids)

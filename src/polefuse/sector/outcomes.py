@@ -32,7 +32,7 @@ from polefuse.sector.layout_changes import (
     select_intersections,
     transfer_objects,
 )
-from polefuse.sector.recent_objects import complete_objects
+from polefuse.sector.recent_objects import complete_objects, find_steady_objects
 from polefuse.sector.settings import SectorSettings
 from polefuse.sector.status import IntersectionStatus
 from polefuse.storage.values import NO_FRAME
@@ -123,6 +123,10 @@ class DecidedOutcomes:
         if old == new:
             return outcome.objects
         return transfer_objects(outcome.objects, old, new, motions or {})
+
+    def find_steady_objects(self) -> list[int]:
+        """Return the IDs of the objects of result_frame that rest or keep their velocity."""
+        return find_steady_objects(self._result_history)
 
     def find_uneven_motions(self, frame: int) -> list[int]:
         """Return the IDs of the intersections with has_uneven_motion from result_frame to frame."""

@@ -248,7 +248,8 @@ class SectorPipeline:
             is_uneven = np.isin(self.layout.intersection_ids, outcomes.find_uneven_motions(frame))
             objects = limit_scores(objects, is_uneven, motions)[0]
             hazards = outcomes.extract_hazards(self.layout.intersection_ids)
-            self.fusion.seed_slots(outcomes.result_frame, objects, hazards)
+            steady_ids = outcomes.find_steady_objects()
+            self.fusion.seed_slots(outcomes.result_frame, objects, hazards, steady_ids)
             has_result = outcomes.find_results(self.layout.intersection_ids)
             # A survey that moves poles apart may leave copies of objects, until tokens refute them.
             self._recovery.record_results(outcomes.result_frame, has_result & ~is_uneven)

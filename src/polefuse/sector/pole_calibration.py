@@ -24,7 +24,7 @@ def build_snapshot_messages(
     """Return the messages that are due when the owner's own outcome for frame is decided."""
     if (frame + pipeline.layout.sector) % _SNAPSHOT_PERIOD_FRAMES:
         return []
-    payload = SNAPSHOT_PREFIX + pipeline.fusion.calibration.pack_snapshot()
+    payload = SNAPSHOT_PREFIX + pipeline.fusion.pack_snapshot()
     return [PeerMessage(node, payload, is_bulk=True) for node in sorted(standby_nodes)]
 
 

@@ -351,7 +351,7 @@ class FrameProposer:
             has_new_model = get_model(settings).hash != get_model(previous).hash
             if has_new_layout or has_new_model or settings.policy != previous.policy:
                 if not self.calibration_snapshot:
-                    self.calibration_snapshot = self.pipeline.fusion.calibration.pack_snapshot()
+                    self.calibration_snapshot = self.pipeline.fusion.pack_snapshot()
                 self._earlier_refused_birth_count = self.refused_birth_count
                 replaced, self.pipeline = self.pipeline, self._create_pipeline(settings)
                 self.pipeline.predecessor = previous.layout, replaced.fusion
@@ -362,7 +362,7 @@ class FrameProposer:
         node = self._replica.identity.node
         self.pipeline.fusion.object_ids.replica_index = sum(key < node for key in settings.members)
         if self.calibration_snapshot:
-            self.pipeline.fusion.calibration.restore_snapshot(self.calibration_snapshot)
+            self.pipeline.fusion.restore_snapshot(self.calibration_snapshot)
             self.calibration_snapshot = b""
         if self.pole_faults is not None:
             self.pipeline.fusion.calibration.restore_faults(self.pole_faults)

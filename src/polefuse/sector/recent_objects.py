@@ -11,6 +11,9 @@ from polefuse.results.tables import ObjectTable, SectorOutcome
 
 # The error of an extrapolated position, relative to the distance extrapolated.
 _EXTRAPOLATION_ERROR = 0.2
+# An object is steady if its mean acceleration over at least this many frames is below the limit.
+_STEADY_FRAME_COUNT = 4
+_MAX_STEADY_ACCELERATION_M_S2 = 1.0
 
 
 def _extrapolate_objects(objects: ObjectTable, frame_count: int) -> ObjectTable:
@@ -19,6 +22,23 @@ def _extrapolate_objects(objects: ObjectTable, frame_count: int) -> ObjectTable:
     covariance_m2[:, ::2] += _EXTRAPOLATION_ERROR**2 * (travel_xy_m**2).sum(axis=1, keepdims=True)
     xy_m = objects.position_xy_m + travel_xy_m
     return objects._replace(position_xy_m=xy_m, position_covariance_m2=covariance_m2)
+
+
+def find_steady_objects(history: Sequence[tuple[int, bytes]]) -> list[int]:
+    """Return the IDs of the objects whose velocity hardly changed before the end of history.
+
+    history holds frames and packed outcomes in order.
+    """
+    frame, packed = history[-1]
+    earlier = [item for item in history if 1 <= (frame - item[0]) / _STEADY_FRAME_COUNT <= 2]
+    if not earlier:
+        return []
+    earlier_frame, earlier_packed = earlier[-1]
+    new, old = unpack_outcome(packed).objects, unpack_outcome(earlier_packed).objects
+    ids, rows, old_rows = np.intersect1d(new.object_ids, old.object_ids, return_indices=True)
+    changes_m_s = np.hypot(*(new.velocity_xy_m_s[rows] - old.velocity_xy_m_s[old_rows]).T)
+    limit_m_s = _MAX_STEADY_ACCELERATION_M_S2 * FRAME_PERIOD_S * (frame - earlier_frame)
+    return list(ids[changes_m_s < limit_m_s].tolist())
 
 
 def complete_objects(outcome: SectorOutcome, history: Sequence[tuple[int, bytes]]) -> ObjectTable:

@@ -62,3 +62,15 @@ def count_alarm_frames(event, lead_frame_count=25):
     frames = range(contact_frame - 20, contact_frame)
     outcomes = [unpack_outcome(cluster.outcomes[frame]) for frame in frames]
     return sum(item.hazards.is_alarm.any() for item in outcomes)
+
+
+def count_one_pole_alarm_frames(path_m, seed, failover_s=None):
+    """Count the results with an alarm before a car on path_m hits one that waits at the centre."""
+    users = [RoadUser(CAR, 1, 0, [0j] * len(path_m)), RoadUser(CAR, 1, 0, list(path_m + 0j))]
+    site = DetectionSite(Case(seed, pole_count=1), [users])
+    if failover_s:
+        site.run_until(site.convert_time(failover_s))
+        del site.replicas[site.owner_node]
+    site.run_until(site.convert_time(CONTACT_S + 0.5))
+    frames = [frame for frame in site.outcomes if -2 < site.get_time_s(frame) - CONTACT_S < 0]
+    return sum(unpack_outcome(site.outcomes[frame]).hazards.is_alarm.any() for frame in frames)

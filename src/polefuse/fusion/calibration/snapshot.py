@@ -57,10 +57,24 @@ _SNAPSHOT_DTYPE: Final = np.dtype(
 )
 
 
-def _hash_rows(rows: NDArray[np.generic], dtype: str) -> NDArray[np.unsignedinteger]:
+def hash_rows(rows: NDArray[np.generic], dtype: str) -> NDArray[np.unsignedinteger]:
+    """Return a digest of each row, as an integer of dtype."""
     size = np.dtype(dtype).itemsize
     digests = (hashlib.blake2b(row.tobytes(), digest_size=size).digest() for row in rows)
     return np.frombuffer(b"".join(digests), dtype)
+
+
+def match_records(
+    content: bytes, dtype: np.dtype[np.void], keys: NDArray[np.unsignedinteger]
+) -> tuple[NDArray[np.int64], RecordArray] | None:
+    """Return the rows of keys that content has records for, and those; None if it is malformed."""
+    if len(content) % dtype.itemsize:
+        return None
+    records: RecordArray = np.frombuffer(content, dtype)
+    _, rows, source_rows = np.intersect1d(keys, records["key"], return_indices=True)
+    records = records[source_rows]
+    is_finite = all(np.isfinite(records[name]).all() for name in dtype.names or ())
+    return (rows, records) if is_finite else None
 
 
 class SnapshotCodec:
@@ -79,10 +93,10 @@ class SnapshotCodec:
             [offsets_m, layout.pole_heading_rad, priors, state.variance_priors]
         )
         rows = np.column_stack([layout.pole_ids, np.rint(1000 * values).astype(np.int64)])
-        self._keys = _hash_rows(rows, "<u8")
+        self._keys = hash_rows(rows, "<u8")
         member_keys = np.zeros((layout.intersection_count, MAX_MEMBERS), "<u8")
         member_keys[self._group_rows, members] = self._keys
-        self._group_keys = _hash_rows(member_keys, "<u4")[self._group_rows]
+        self._group_keys = hash_rows(member_keys, "<u4")[self._group_rows]
         self._pairs = state.groups["pairs"].reshape(-1, MAX_MEMBERS, MAX_MEMBERS)
 
     def pack_faults(self) -> bytes:
@@ -102,7 +116,7 @@ class SnapshotCodec:
 
     def restore_faults(self, content: bytes) -> list[int]:
         """Replace all faults by those of pack_faults. Return the rows of the changed groups."""
-        if (decoded := self._decode_records(content, _FAULT_DTYPE)) is None:
+        if (decoded := match_records(content, _FAULT_DTYPE, self._keys)) is None:
             return []
         (rows, records), monitors = decoded, self._state.monitors
         cleared_rows = np.setdiff1d(np.flatnonzero(monitors["is_faulty"]), rows)
@@ -118,7 +132,7 @@ class SnapshotCodec:
 
     def restore_state(self, snapshot: bytes) -> list[int]:
         """Adopt the records of pack_state that apply. Return the rows of the changed groups."""
-        decoded = self._decode_records(snapshot, _SNAPSHOT_DTYPE)
+        decoded = match_records(snapshot, _SNAPSHOT_DTYPE, self._keys)
         if decoded is None or not len(decoded[0]):
             return []
         (rows, records), state = decoded, self._state
@@ -141,18 +155,6 @@ class SnapshotCodec:
         for name, *_ in _FAULT_FIELDS:
             records[name] = self._state.monitors[name][rows]
         return records
-
-    def _decode_records(
-        self, content: bytes, dtype: np.dtype[np.void]
-    ) -> tuple[NDArray[np.int64], RecordArray] | None:
-        """Return the pole rows that content applies to and their records; None if malformed."""
-        if len(content) % dtype.itemsize:
-            return None
-        records: RecordArray = np.frombuffer(content, dtype)
-        _, rows, source_rows = np.intersect1d(self._keys, records["key"], return_indices=True)
-        records = records[source_rows]
-        is_finite = all(np.isfinite(records[name]).all() for name in dtype.names or ())
-        return (rows, records) if is_finite else None
 
     def _restore_records(self, rows: NDArray[np.int64], records: RecordArray) -> None:
         groups, index = self._state.groups, (self._group_rows[rows], self._members[rows])
