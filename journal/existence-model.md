@@ -36,7 +36,7 @@ Random detector scenes 2000 to 2095, in percent of the road users:
 | 14 with a knocked pole | 15.1 → 9.1 | 5.7 → 5.4 |
 | 14 with a wrong survey | 21.8 → 32.7 | 9.2 → 19.3 |
 
-The last row is worse, and two scenes (2028 and 2081) cause most of that. Whether the model or the new calibration is responsible was not determined.
+The last row is worse, and two scenes (2028 and 2081) cause most of that. In both, a pole is reported as misaligned within 12 s and stays so. Why the earlier code did better there was not determined.
 Only scenes with a correct survey were used for tuning, which was a mistake.
 
 ## Steps on the tuning scenes
