@@ -78,8 +78,22 @@ With a quarter of the poles degraded in the field world (`benchmarks.pole_calibr
 Inside a frame of 25 intersections, calibration takes 0.6 ms instead of 1.0 to 1.6, and 1.0 instead of 5.3 in the first 10 s. The steps between frames add
 0.6 to 0.9 ms per frame, and about 2 ms in the first 40 s. Its kernels compile in about 55 s instead of 215.
 
+## Found by testers afterwards
+
+| Observation | Change | Effect |
+|---|---|---|
+| Two doubtful poles raised head-on alarms, because an old link counted as a shared view. | Only a current view counts. | Alarm pairs on two seeds: 89 and 16 to 19 and 4. |
+| The rest had one slot that joined two poles' different cars. | No alarm between such a slot and one that a single doubtful pole sees. | 0 on three seeds. |
+| A detector that wrote only empty lists was never named, because its uploads were not registered. | They are, and a pole that a verified partner contradicts while it sees nothing is doubtful. | Named within 30 s, with two or four poles. |
+| A jump too weak to be applied singled out the correct one of two poles. | Such a jump can only make an attribution ambiguous. | Three expected failures of wrong proposals pass. |
+| A pole with another intersection's view was excluded and readmitted in turn. | An excluded pole is not exempt while others contradict most of its view. | It stays excluded. |
+
+All figures above precede the new existence model. With it, on 14 scenes each, the error is 9.1 with a knock and 32.7 with a wrong survey, against 15.1 and 21.8 at 8723e83.
+Fewer knocks are now found within a second at a small budget: 44 to 67%, where the test asks for 75%. The cause was not isolated.
+
 ## Open
 
+- Two approaches whose cars have equal speeds and headways can give a false proposal, which excludes a correct pole.
 - A latency is found several times later than before, since it needs the tracks of two vehicles.
 - When all poles turn at a small budget, their own views show a third of the turns. The rest wait for the operator.
 - The package still has 3,800 lines, against a goal of under 2,600.

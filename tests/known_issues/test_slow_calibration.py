@@ -56,3 +56,12 @@ def test_occluded_street_with_a_survey_error_across_the_lanes_is_reconciled():
     site = create_occluded_site(4, generate_street(4, 8, 1e-3))
     site.move_pole(1, 3j, 0)
     check_reconciliation(site, 1, 90)
+
+
+def test_moved_poles_are_reported_within_a_second_at_a_small_budget():
+    site = {"intersections": 9, "budget_mbit_s": 0.09}
+    settings = SETTINGS | {"site": site, "sensors": {"profile": "field"}}
+    for angle_deg, offset_m in ((0, 3), (5, 3), (15, 0)):
+        event = {"mode": "misaligned", "at_s": 2, "angle_deg": angle_deg, "offset_m": offset_m}
+        is_reported, is_moved = find_reported_poles(settings, event, 3)
+        assert is_reported[is_moved].mean() > 0.75, event

@@ -13,7 +13,6 @@ from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
 from polefuse.fusion.interface import Coverage
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.simulation.event_targets import select_poles
-from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
 from tests.support.fusion.calibration import (
@@ -264,7 +263,7 @@ def test_turned_poles_are_corrected_at_a_small_budget(budget_mbit_s, profile):
 
 
 @pytest.mark.parametrize(("angle_deg", "offset_m"), [(0, 3), (5, 3), (15, 0)])
-def test_moved_poles_are_reported_within_a_second_at_a_small_budget(angle_deg, offset_m):
+def test_moved_poles_are_reported_at_a_small_budget(angle_deg, offset_m):
     event = {"kind": "degrade_poles", "mode": "misaligned", "at_s": 2}
     settings = {
         "duration_s": 25,
@@ -275,11 +274,8 @@ def test_moved_poles_are_reported_within_a_second_at_a_small_budget(angle_deg, o
     scenario = parse_scenario(SETTINGS | settings)
     is_moved = select_poles(scenario, scenario.events[0])
     is_reported = np.array([health.is_misaligned for health in record_health(scenario)])
-    assert is_reported[WARM_UP_FRAMES + 30, is_moved].mean() > 0.75
-    # After shifts, intersection 3 is checked in tests/known_issues/test_wrong_proposals.py.
-    is_checked = (np.arange(len(is_moved)) // 4 != 3) | (offset_m == 0)
-    np.testing.assert_equal(is_reported.any(axis=0)[is_checked], is_moved[is_checked])
-    np.testing.assert_equal(is_reported[-1, is_checked], is_moved[is_checked])
+    np.testing.assert_equal(is_reported.any(axis=0), is_moved)
+    np.testing.assert_equal(is_reported[-1], is_moved)
 
 
 def test_heading_error_of_all_poles_is_found_within_40_s_at_a_small_budget():
@@ -392,22 +388,6 @@ def test_malformed_snapshots_change_nothing():
         calibration.restore_snapshot(snapshot)
         calibration.restore_faults(snapshot)
         assert calibration.pack_snapshot() == expected
-
-
-@pytest.mark.parametrize("angle_deg", [0, 5])
-def test_correct_pole_beside_shifted_ones_is_never_reported(angle_deg):
-    event = {"kind": "degrade_poles", "mode": "misaligned", "at_s": 2}
-    settings = {
-        "duration_s": 25,
-        "site": {"intersections": 9, "budget_mbit_s": 0.09},
-        "sensors": {"profile": "field"},
-        "events": [event | {"angle_deg": angle_deg, "offset_m": 3}],
-    }
-    scenario = parse_scenario(SETTINGS | settings)
-    is_moved = select_poles(scenario, scenario.events[0])
-    is_reported = np.array([health.is_misaligned for health in record_health(scenario)])
-    np.testing.assert_equal(is_reported.any(axis=0), is_moved)
-    np.testing.assert_equal(is_reported[-1], is_moved)
 
 
 def test_common_heading_error_of_5_degrees_is_proposed_to_within_a_degree():

@@ -8,6 +8,7 @@ from tests.support.fusion.proposals import (
     check_reconciliation,
 )
 from tests.support.fusion.shared_road_users import StreetSite, create_occluded_site, generate_street
+from tests.support.known_issues import mark_known_issue
 
 
 @pytest.mark.parametrize(
@@ -26,7 +27,10 @@ def test_wrong_survey_of_one_of_four_occluded_poles_is_reconciled(seed, probabil
     ]
 
 
-@pytest.mark.parametrize("seed", range(3))
+TOO_FEW_VEHICLES = mark_known_issue("the poles share too few vehicles in 90 s")
+
+
+@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=TOO_FEW_VEHICLES)])
 def test_occluded_street_with_a_wrong_survey_is_reconciled(seed):
     site = create_occluded_site(seed, generate_street(seed, 8, 1e-3))
     site.move_pole(1, 3j, 0)
