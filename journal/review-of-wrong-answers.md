@@ -6,7 +6,8 @@ field of the result says so; or the sensor forces it, as a bound or a reference 
 A looser test, a caveat, a line in `status` or an internal value ends no row.
 
 "Fixed" means that the row's test now passes with its old assertion, or, for a large correction, with that assertion after
-the proposal is accepted. New seeds were tried only where a count is given.
+the proposal is accepted. New seeds were tried only where a count is given. The counts were measured while
+fusion was still changing.
 
 ## Verdicts
 
@@ -16,24 +17,25 @@ the proposal is accepted. New seeds were tried only where a count is given.
 | Fixed, once found | `walk_in_pairs`, `moves_soon_after`, `reversed_pole`, `distorted_pole` | The pole is excluded or doubtful, and agrees to 0.6 m after the acceptance. `moves_soon_after` is checked 30 s after the move instead of 12. |
 | Fixed | `starting_car_that_one_pole`, `noisy_head_on`, `close_stop` | Also on new seeds: 12 of 12 starts, 12 of 12 noisy collisions, and 18 of 18 at 2 or 3 Hz or with low scores have an alarm. None of 64 stops has one, though the author saw one in 20. Slow collisions with pedestrians were not tried. |
 | Fixed | `label_bursts`, `offset_radar`, `both_sensors`, `narrow_lanes`, `two_noisy_cameras`, `lags_by_300_ms`, `enter_the_field` | Two of these had looser replacements. The old assertions hold since the existence model, and are back. |
-| Fixed | `8_tokens_for_30`, `nested_counts`, `alternating_owners`, `small_id_shift`, the MQTT note | |
+| Fixed | `nested_counts`, `alternating_owners`, `small_id_shift`, the MQTT note | |
 | Said in a field | `not_attributed`, `all_drive_side_by_side`, two wrong surveys of four | The poles are `doubtful`, and none is moved. |
-| Said in a field | `touching_a_cyclist`, `opposite_ends` | `alternative_class` in 180 of 180 results, and `duplicate_of` in 290 of 290. The adapters keep the call, and the pair has no alarm. |
-| Said in a field | `crowd`, `dozen_tokens`, `small_budget`, `quarter`, the notes on dead poles and surveys | `is_incomplete` with its area, or an abstain. A dead pole is named after 1.5 s. The survey's case was not repeated on real processes, nor was the loss of 7.6 points in one sector. |
+| Said in a field | `touching_a_cyclist`, `opposite_ends`, `three_intersections` | `alternative_class` in 180 of 180 results, and `duplicate_of` in 290 of 290. The adapters keep the call, and the pair has no alarm. The bus has its true class as the alternative. The expected failures for the count and the class remain. |
+| Said in a field | `crowd`, `small_budget`, `quarter`, the notes on dead poles and surveys | `is_incomplete` with its area, or an abstain. A dead pole is named after 1.5 s. The survey's case was not repeated on real processes, nor was the loss of 7.6 points in one sector. |
 | Forced | `sparse_noisy` | 3.0% are misplaced, against 3.4% with the best reference filter. `status` names the rate and the scatter. |
 | No defect | `higher_priority` | Unchanged. No page promises an order of classes, and correcting it gained no accuracy. |
-| Partly open | `alarm_after_takeover` | Fixed 2.5 s before a collision. At 1.4 s it is worse than in 0.3.0: `late_takeover`. |
+| Partly open | `alarm_after_takeover` | The old graze is fixed, also 1.2 s before the contact. A starting car's alarm is still late: `late_takeover`. |
+| Partly open | `8_tokens_for_30`, `dozen_tokens` | The old case of 8 tokens passes, but one at 2 Hz does not. With a dozen, some results lack a car without the flag, and a case that passed in 0.3.0 is flagged needlessly. |
 | Partly open | `oversize` | The old cases pass. A width beside another sensor's length is still 2.8 m instead of 4: `ordinary_length_without`. |
 | Partly open | `brief_pause` | The pause is fixed. The onset of an extreme overload is not, and has never had a test. |
 | Partly open | `decoded_variances` | The 2-byte heading is forced. The speed variance of `dense` at 64 bytes is not. |
 | Partly open | `runner_beside` | The two merge in 18% of the results. A field says so in nine of ten of those. |
-| Open | `occluded_street` | Its test had become a check that nothing is found. One of eight seeds is not found in 90 s, and only `status` calls its poles unverified. |
+| Open | `occluded_street` | Its test had become a check that nothing is found. Two of eight seeds are not found in 90 s, and only `status` calls their poles unverified. |
 | Open | `hard_start` | Two of 32 have no alarm, as in 0.3.0. The reference filter misses none at one tuning, so it shows no limit. |
 | Open | `left_turn` | 9 of 20 turns have a false alarm, down from 19. The reference filter is worse, but the service's own variants reached 4. The sensors meet every requirement, so `status` names none. |
 | Open | `adjacent_pedestrians` | Uncalibrated cameras may be unable to decide it, but one pedestrian is absent from 200 of 200 complete results. |
 | Open | `surface_bias`, `behind_a_camera` | Both estimators are unchanged. A small cost is no bound, and a visibility of 0.5 is in no result. |
 | Open | `survey`, `latency_that` | They cannot be observed, but no result says that a survey is unchecked. |
-| Open | `conflicts`, `three_intersections`, `frequent_second_box`, `misses_and_clutter`, `noisy_group`, `always_mislabels` | Their tests still fail. |
+| Open | `conflicts`, `frequent_second_box`, `misses_and_clutter`, `noisy_group`, `always_mislabels` | Their tests still fail. |
 
 ## What the review found
 
@@ -41,8 +43,8 @@ the proposal is accepted. New seeds were tried only where a count is given.
   with a common heading error are reported, where the old test required 90%. A latency of 300 ms among pedestrians at 1.2 m/s took 33 s,
   and at 0.7 m/s it was not found in 120 s. A survey that is a lane off on a queued street is missed in 2 of 8 seeds; one of those
   had 38 false objects per 100 road users. These are the price of fixing `adjacent_queues`, and no result is flagged meanwhile.
-- **A correct pole can still be excluded.** That happens when three of four poles shift and one knock is missed. It also happened to one of
-  two poles at a small budget, on a seed that the test had dropped. That seed passes since the existence model, although nobody fixed its cause.
+- **A correct pole can still be excluded.** That happens if two approaches have cars of equal speed and headway. During the review it also happened
+  when three of four poles shifted, and to one of two poles on a seed that the test had dropped. Both cases pass now; the second did so without a fix of its own.
 - **Single seeds prove little here.** Unrelated changes to fusion flipped several of calibration's cases in each direction.
 - **Starting queues lag at any budget.** This had been attributed to a dozen tokens. One 5 Hz camera with a full budget has a car over 2 m off in 9 of 250 complete results.
 - **Coverage fails open while all poles work.** An area that no pole faces, or whose coverage is not yet learned, counts as observed.
@@ -52,8 +54,8 @@ the proposal is accepted. New seeds were tried only where a count is given.
 | Change | Verdict |
 |---|---|
 | Corrections became proposals (`check_reconciliation`) | As strict after the acceptance. Faults of correct poles are sampled twice a second instead of in each frame, but now include `doubtful`. |
-| Longer deadlines in calibration's tests | Not justified by the new contract. Two are strict again, and four are expected failures in `test_slow_calibration.py`. Six remain looser without one: knocks at a small budget (25 s for 10), repaired poles (30 for 18), a late pole beside a parallel street (60 for 45), a camera failure (25 for 15), results beside a wrong survey (10 for 3), and a second move. |
-| 68 dropped cases of calibration | All were run again. Only the slow pedestrians fail, and are an expected failure. |
+| Longer deadlines in calibration's tests | Not justified by the new contract. Two are strict again, and five are expected failures in `test_slow_calibration.py`. Six remain looser without one: knocks at a small budget (25 s for 10), repaired poles (30 for 18), a late pole beside a parallel street (60 for 45), a camera failure (25 for 15), results beside a wrong survey (10 for 3), and a second move. |
+| 68 dropped cases of calibration | All were run again, and are restored. Only the slow pedestrians failed, and are an expected failure. |
 | Neighbouring intersections no longer settle an attribution | A lost ability, but the result says `doubtful`. |
 | `DetectorCluster.read_outcome` | Sound. It clears a flag only if poles that the test never starts are its sole cause, which makes "listed or flagged" stricter. No test of that class reads the flag around it, except those of coverage itself. |
 | Feature tokens that are barely likelier real than false | The expected answer is reversed, because that promise was withdrawn. |
