@@ -51,9 +51,12 @@ The supervisor now applies each request in memory, tells its workers at once, an
 | Old members that reach no restored node | A restore abandoned them; or the other nodes are down. | They serve the old credentials, and read the frames that they did not decide as lost. |
 | `chown -R` on several nodes | [The same files as after copying older directories back](bug-indistinguishable-disk-states.md) | Wait for a restore, which loses no result. |
 | The host directory is deleted | [The same files as a volume snapshot on a new machine](bug-deleted-cache-blocks-revocation.md) | Its vote counts once its peers have answered. |
-| Copies of a pole's datagram from many addresses | The first address is the pole's; or the last is. The bytes are equal. | Answer a bounded number, since any bound can be exhausted, and none would make the node a reflector. |
 
 That a stolen server can derive every pole key is not of this kind. It needs keys per sector or asymmetric keys, and stays open.
+Neither are copies of a pole's hello from many addresses, as we first argued: a tester model pointed out that a reply to each address, no larger than the hello, would serve both runs. That stays open too.
+
+The same tester found that a volume which a restore by 0.3.0 had abandoned was still merged, since both sides were of the initial generation. Within that generation, the lineage now decides,
+and the peer greeting carries the revision of the last restore.
 
 After `--new-credentials`, an old node cannot verify its restored peers' certificates, so it does not learn of the restore from them, and serves its old results to old tokens
 until it gets the new site files. Signing the new authority with the old one would fix that, but the released authorities allow no intermediate certificate. The manual says to keep such nodes stopped.

@@ -19,6 +19,7 @@ from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.server.configuration.files import StoredConfiguration
 from tests.support.archives import extract_archive
 from tests.support.process_cluster import Cluster, find_free_port, wait_until
+from tests.support.server.histories import restart_nodes
 
 pytestmark = pytest.mark.processes
 
@@ -152,3 +153,23 @@ def test_released_backup_restores_results_and_revocations(tmp_path, version):
         cluster.check_history()
         headers = {"Authorization": f"Bearer {(tmp_path / 'revoked.token').read_text().strip()}"}
         assert {cluster.fetch(url, "/v1/site", headers)[0] for url in cluster.get_urls()} == {401}
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
+def test_released_volumes_are_imported_whole(tmp_path, version):
+    cluster = ReleasedCluster(tmp_path, version)
+    names = [node.name for node in cluster.site.nodes]
+    shutil.rmtree(tmp_path / "cache")
+    with contextlib.ExitStack() as stack:
+        stack.push(cluster)
+        for name in names:
+            (tmp_path / name).rename(tmp_path / f"{name}-volume")
+            cluster.start_node(name)
+        cluster.wait_until_ready("/healthz")
+        cluster.run_command("site", "restore", "--keep-credentials", "--yes", "--without-data")
+        with restart_nodes(cluster, names[:1]):
+            for name in names:
+                paths = ("--volume", tmp_path / f"{name}-volume", "--data", tmp_path / names[0])
+                cluster.run_command("import-volume", *paths)
+        cluster.wait_until_ready()
+        cluster.check_history()

@@ -14,7 +14,7 @@ from polefuse.config.configuration import (
     merge_configurations,
     validate_successor,
 )
-from polefuse.config.revisions import seal_revision
+from polefuse.config.revisions import identify_branch, seal_restored_revision, seal_revision
 from polefuse.config.revocations import Revocations
 from polefuse.config.site import Replica
 from polefuse.config.site_directory import SiteDirectory
@@ -120,6 +120,20 @@ def test_volume_of_an_older_generation_is_refused_and_left_as_it_is(tmp_path, so
         claim_sector_directory(tmp_path / "data/sector-1", restored.site.generation)
     shutil.rmtree(tmp_path / "data")
     assert not start_store(tmp_path).is_volume_refused
+
+
+@pytest.mark.parametrize("change_count", [0, 2])
+def test_volume_that_a_restore_by_version_0_3_0_abandoned_is_refused(tmp_path, change_count):
+    store = start_store_with_results(tmp_path)
+    store.adopt_configuration(apply_changes(INSTALLED, change_count))
+    store.save_configuration()
+    documents = INSTALLED.site, INSTALLED.access
+    restored = Configuration(*(seal_restored_revision(item, item, 10**6) for item in documents))
+    assert identify_branch(restored.site) != identify_branch(store.configuration.site)
+    store.adopt_configuration(restored)
+    store.enter_generation(is_restore=False)
+    for item in (store, start_store(tmp_path)):
+        assert (item.configuration, item.is_volume_refused) == (restored, change_count > 0)
 
 
 def test_generation_stays_with_a_sector_directory_and_not_with_the_configuration(tmp_path):

@@ -81,6 +81,8 @@ def test_burst_of_requests_restarts_no_worker(cluster):
 
 @pytest.mark.processes
 def test_paused_worker_gets_the_changes_when_it_resumes(cluster):
+    # The first command starts the fork server, which can outlast the 15 s of a paused worker.
+    cluster.run_command("keys", "list")
     pid = cluster.fetch_status("n0")["workers"][1]["pid"]
     os.kill(pid, signal.SIGSTOP)
     try:

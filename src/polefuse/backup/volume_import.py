@@ -3,6 +3,7 @@
 The node's peers then copy them. Nothing is deleted or replaced, and the volume is only read.
 """
 
+import contextlib
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -70,6 +71,15 @@ def import_volume(
         raise InputError(f"{error.filename or data_path}: {error.strerror or error}") from None
 
 
+@contextlib.contextmanager
+def _name_errors(source_path: Path) -> Iterator[None]:
+    """Keep an error of the volume from being taken for one of the node's own directory."""
+    try:
+        yield
+    except OSError as error:
+        raise InputError(f"cannot read the volume's {source_path}: {error}") from None
+
+
 def _load_assignment(path: Path) -> NodeAssignment:
     (path / CONFIGURATION_FILE_NAME).stat()  # Its error names the cause.
     if (assignment := read_assignment(path)) is None:
@@ -98,9 +108,14 @@ class _SectorImporter:
         target: DataDirectory,
     ) -> None:
         self._sector = sector
-        self._source, self._target = (
-            SavedReplica(item.get_sector_path(sector)) for item in (source, target)
+        with _name_errors(source_path := source.get_sector_path(sector)):
+            self._source = SavedReplica(source_path, reads_format_1=True)
+        self._target = SavedReplica(target.get_sector_path(sector))
+        payloads = (
+            item.configuration for item in self._source.epochs if item.configuration.payload
         )
+        if any(decode_settings(item).sector.id != sector for item in payloads):
+            raise InputError(f"{source_path} is misplaced: it holds another sector")
         for replica in (self._source, self._target):
             # Files of storage format 1 name no location.
             if replica.location and replica.location[:2] != (site.compute_identity(), sector):
@@ -174,11 +189,15 @@ class _SectorImporter:
             for item in self._target_items
         )
 
+    def _iterate_source(self, frames: FrameSet) -> Iterator[HistoryEntry]:
+        with _name_errors(self._source.path):
+            yield from self._source.iterate_entries(frames)
+
     def _read_batches(
         self, frames: FrameSet, omits_unknown: bool, omitted_ids: set[int]
     ) -> Iterator[list[HistoryEntry]]:
         entries, byte_count = [], 0
-        for entry in self._source.iterate_entries(frames):
+        for entry in self._iterate_source(frames):
             if (outcome := entry.outcome) == LOST_OUTCOME:
                 continue
             row_ids = decode_results_and_hazards(outcome)[0]["intersection"].tolist()

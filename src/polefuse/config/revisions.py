@@ -57,11 +57,22 @@ def index_lineage(document: Site | AccessList) -> dict[int, str]:
     return checksums
 
 
+def find_restored_revision(document: Site | AccessList) -> int:
+    """Return the revision of the last restore among document's ancestors, or 0 without one."""
+    checksums = index_lineage(document)
+    # The oldest revision has no predecessor either.
+    return max((item for item in sorted(checksums)[1:] if item - 1 not in checksums), default=0)
+
+
+def identify_branch(site: Site) -> int:
+    """Return a 64-bit number that each restore changes, also one by version 0.3.0."""
+    return int(site.generation, 16) if site.generation else find_restored_revision(site)
+
+
 def has_abandoned(document: Site | AccessList, revision: int, lineage: tuple[str, ...]) -> bool:
     """Return whether a restore among document's ancestors has abandoned revision with lineage."""
     checksums = index_lineage(document)
-    restored_revision = max((item for item in checksums if item - 1 not in checksums), default=0)
-    is_superseded = min(checksums, default=0) < revision < restored_revision
+    is_superseded = min(checksums, default=0) < revision < find_restored_revision(document)
     return is_superseded and bool(lineage) and checksums.get(revision) != lineage[-1]
 
 

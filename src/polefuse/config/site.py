@@ -31,6 +31,8 @@ HELLO_PERIOD_STEP: Final = 5
 MAX_HELLO_PERIOD: Final = 50
 HELLO_WIRE_BYTES: Final = 65
 SECONDS_PER_DAY: Final = 86400
+# Stands for the generation of a volume that a restore by version 0.3.0 has left behind.
+ABANDONED_BRANCH: Final = "abandoned"
 
 Id = Annotated[int, Meta(ge=0, le=MAX_ID)]
 Latitude = Annotated[float, Meta(ge=-89, le=89)]
@@ -67,6 +69,8 @@ class Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def describe_generation(generation: str) -> str:
     """Return how messages name generation."""
+    if generation == ABANDONED_BRANCH:
+        return "an abandoned branch"
     return f"generation {generation}" if generation else "the initial generation"
 
 

@@ -23,14 +23,21 @@ from polefuse.storage.vote_log import VOTE_FILE_NAMES, VoteLog
 
 
 class SavedReplica:
-    """The vote log of the directory at path as it is now, and its history files."""
+    """The vote log of the directory at path as it is now, and its history files.
 
-    def __init__(self, path: Path, location: ReplicaLocation | None = None) -> None:
+    With reads_format_1, the caller must check whose the files of that storage format are.
+    """
+
+    def __init__(
+        self, path: Path, location: ReplicaLocation | None = None, reads_format_1: bool = False
+    ) -> None:
         self.path = path
         self.file_system = file_system = LocalFileSystem(path)
         self.location = location or read_location(file_system, IDENTITY_FILE_NAME, *VOTE_FILE_NAMES)
         self.directory = ReplicaDirectory(file_system, self.location)
         self.has_identity = self.directory.load_identity()
+        if reads_format_1 and not (self.has_identity or self.location):
+            self.directory.adopt_headerless_files("")
         self.vote_log = VoteLog(self.directory)
         self.records, _ = self.vote_log.load_records()
         self.history = HistoryFiles(self.directory)

@@ -1,6 +1,7 @@
 """A node's status in the Prometheus text format."""
 
 import itertools
+import math
 import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Final
@@ -207,9 +208,9 @@ def _build_families(node: NodeStatus) -> Iterator[Metric]:
     ]
     yield _build_family(
         "token_expiry_timestamp_seconds",
-        "When the next token expires; absent if none will.",
+        "When the next token expires; infinite if none will.",
         [],
-        [([], min(expiry_times_s))] if expiry_times_s else [],
+        [([], min(expiry_times_s, default=math.inf))],
     )
     for name, text, read_worker in _WORKER_METRICS:
         yield _build_family(

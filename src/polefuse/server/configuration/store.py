@@ -19,12 +19,13 @@ from polefuse.config.configuration import (
 from polefuse.config.revisions import (
     Document,
     choose_revision,
+    has_abandoned,
     index_lineage,
     is_decided,
     seal_released_revision,
 )
 from polefuse.config.revocations import Revocations
-from polefuse.config.site import Site, describe_generation
+from polefuse.config.site import ABANDONED_BRANCH, Site, describe_generation
 from polefuse.config.votes import Proposal, Vote
 from polefuse.errors import InputError
 from polefuse.logs import log_error, log_warning
@@ -104,7 +105,7 @@ class ConfigurationStore:
         """Use the newer decided parts of offered.
 
         Raise InputError if they conflict. A conflict of the sites does not delay a revocation.
-        If the generation has changed, enter_generation must follow.
+        If identify_branch of the site has changed, enter_generation must follow.
         """
         self._require_compatible(offered.site)
         if offered.site.generation != self.configuration.site.generation:
@@ -233,7 +234,11 @@ class ConfigurationStore:
         if (stored := self.files.load_configuration()) is None:
             return VolumeStatus(frozenset(generations))
         site = stored.configuration.seal_documents().site
-        checksum = index_lineage(site)[site.revision]
+        checksum, current = index_lineage(site)[site.revision], self.configuration.site
+        # The restores of version 0.3.0 started no generation, so only the lineage shows them.
+        is_initial = generations and not current.generation
+        if is_initial and has_abandoned(current, site.revision, site.lineage):
+            generations = {ABANDONED_BRANCH}
         return VolumeStatus(frozenset(generations), site.revision, checksum)
 
     def _save_or_log(self) -> None:

@@ -203,7 +203,7 @@ class _Connection(asyncio.BufferedProtocol):
 class PeerLinks:
     """All peer connections of the worker local. handle_messages must call flush_messages.
 
-    Only the workers of the same generation of the site are accepted.
+    Only the workers with the same generation, a result of identify_branch, are accepted.
     """
 
     def __init__(
@@ -212,10 +212,10 @@ class PeerLinks:
         tls: TlsContexts,
         handle_messages: MessageHandler,
         environment: NodeEnvironment,
-        generation: str = "",
+        generation: int = 0,
     ) -> None:
         self.local = local
-        self.generation = int(generation or "0", 16)
+        self.generation = generation
         self.handle_messages = handle_messages
         # Without it, each read would allocate 256 KiB, which fragments the heap.
         self.receive_buffer = memoryview(bytearray(_RECEIVE_BUFFER_BYTES))

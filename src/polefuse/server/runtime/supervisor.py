@@ -25,6 +25,7 @@ from polefuse import __version__
 from polefuse.bundles.store import BundleStore
 from polefuse.codec.bundle import load_bundle
 from polefuse.config.configuration import Configuration, RestoreRequest, SharedConfiguration
+from polefuse.config.revisions import identify_branch
 from polefuse.config.site import Node, describe_generation
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal, Vote
@@ -212,7 +213,7 @@ class _Supervisor:
         """Apply a request in memory, and return the reply that is due once that is saved."""
         self._context.data_directory.verify_lock()
         store = self._store
-        generation = store.configuration.site.generation
+        branch = identify_branch(store.configuration.site)
         try:
             if kind is RequestKind.PROPOSAL:
                 vote = store.record_vote(msgspec.json.decode(body, type=Proposal))
@@ -226,7 +227,7 @@ class _Supervisor:
             elif kind is RequestKind.RESTORE:
                 if store.adopt_restore(msgspec.json.decode(body, type=RestoreRequest)):
                     self._change_generation(is_restore=True)
-                    generation = store.configuration.site.generation
+                    branch = identify_branch(store.configuration.site)
             else:
                 offered = msgspec.json.decode(body, type=SharedConfiguration)
                 store.adopt_shared_configuration(offered)
@@ -237,7 +238,7 @@ class _Supervisor:
         except OSError as error:
             return ChangeReply(HTTPStatus.INSUFFICIENT_STORAGE, f"{kind.value} failed: {error}")
         finally:
-            if store.configuration.site.generation != generation:
+            if identify_branch(store.configuration.site) != branch:
                 self._change_generation(is_restore=False)
             # A revocation takes effect before it is saved, since the disk may fail or stall.
             self._distribute_changes()

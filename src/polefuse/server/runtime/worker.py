@@ -13,6 +13,7 @@ import uvloop
 
 from polefuse.config.access import derive_valid_keys
 from polefuse.config.configuration import derive_node_token
+from polefuse.config.revisions import identify_branch
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import SECOND_NS
 from polefuse.errors import InputError
@@ -86,7 +87,7 @@ class _Worker:
             self._tls,
             self._handle_messages,
             context.environment,
-            configuration.site.generation,
+            identify_branch(configuration.site),
         )
         self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
         self._check_count = self._outdated_check_count = 0
