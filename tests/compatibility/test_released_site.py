@@ -17,6 +17,7 @@ from polefuse.config.revisions import compute_checksum, is_decided
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.server.configuration.files import StoredConfiguration
+from polefuse.storage.saved_replica import SavedReplica
 from tests.support.archives import extract_archive
 from tests.support.process_cluster import Cluster, find_free_port, wait_until
 from tests.support.server.histories import restart_nodes
@@ -156,7 +157,7 @@ def test_released_backup_restores_results_and_revocations(tmp_path, version):
 
 
 @pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
-def test_released_volumes_are_imported_whole(tmp_path, version):
+def test_released_volumes_are_imported(tmp_path, version):
     cluster = ReleasedCluster(tmp_path, version)
     names = [node.name for node in cluster.site.nodes]
     shutil.rmtree(tmp_path / "cache")
@@ -172,4 +173,15 @@ def test_released_volumes_are_imported_whole(tmp_path, version):
                 paths = ("--volume", tmp_path / f"{name}-volume", "--data", tmp_path / names[0])
                 cluster.run_command("import-volume", *paths)
         cluster.wait_until_ready()
+        if version == "0.1.0":  # Its last frames are only votes, which prove no decision.
+            paths = tmp_path.glob("*-volume/sector-*")
+            stop_frame = min(SavedReplica(item, reads_format_1=True).stop_frame for item in paths)
+            assert cluster.last_frame - stop_frame < 100
+            cluster.last_frame, lines = stop_frame - 1, cluster.expected.splitlines(keepends=True)
+            cluster.expected = b"".join(i for i in lines if json.loads(i)["frame"] < stop_frame)
+        results = map(json.loads, cluster.expected.splitlines())
+        for item in {item["intersection"]: item for item in results}.values():
+            path = f"/v1/intersections/{item['intersection']}/results/{item['frame']}"
+            for url in cluster.get_urls():  # A replica asks its peers before it answers 410.
+                wait_until(lambda url=url, path=path: cluster.fetch(url, path)[0] == 200)
         cluster.check_history()

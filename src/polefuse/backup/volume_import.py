@@ -142,7 +142,7 @@ class _SectorImporter:
         listed = FrameSet(target.manifest.lost_bounds)
         # The manifest may predate the newest records, and so not list them as stored.
         candidates = offered.subtract(target.known.subtract(listed))
-        candidates.remove_range(0, target.manifest.expiry_frame)
+        candidates.remove_range(0, max(target.manifest.expiry_frame, target.epochs[0].first_frame))
         lost, imported, omitted_ids = FrameSet(), FrameSet(), set[int]()
         for entry in target.iterate_entries(candidates):
             if entry.outcome == LOST_OUTCOME:
