@@ -53,3 +53,13 @@ of 1,459 do now. Those are all below 4.1 m/s, within the first seconds of a trac
 
 Turning the headings at the pole was considered. Its tracker pairs the wrong cars of a column at 2 Hz, which would have
 reversed right headings. Feature tokens keep the vote, because the networks were fitted with it.
+
+## A pedestrian beside a bicycle
+
+An independent check found that the rider rule removed a person who waited beside a bicycle, so no call was placed.
+A detected cyclist below 2 m/s now has `alternative_class` pedestrian, and the call is kept. A parked bicycle in a
+pedestrian zone therefore calls too.
+
+I also reduced the distance within which a `pedestrian` box belongs to a `cyclist` from 0.6 to 0.4 m, to list such a
+person again. That was wrong: a rider's two noisy boxes then gave an extra object in 17 of 208 results, against none.
+The distance is 0.6 m again.

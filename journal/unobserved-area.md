@@ -60,3 +60,10 @@ Maps are not saved to disk. After a restart of all replicas the result is safe a
 `DetectorCluster` starts only the poles that a test gives detectors, and the others are now rightly silent. Removing them from
 the site would change the budget's shares and so every such test's workload. Its `read_outcome` instead clears the flag
 if only those poles cause it.
+
+## Trails collided
+
+The trails were indexed by object ID modulo 512. Object IDs then changed to start at a multiple of 768 for each frame, so nearly
+all had one of two remainders, and the maps learned from two objects at a time. A waiting pedestrian's cell stayed
+observed after her only pole died. Each change passed its own tests; an independent check on real processes found it.
+The table now has a prime size and four probes. The prime alone would still lose about 3% of 15 objects.

@@ -59,6 +59,7 @@ def test_unknown_label_is_logged_and_is_no_empty_road(score, is_truncated, caplo
     ("boxes", "expected"),
     [
         ([build_box("cyclist", score=0.6), build_box("pedestrian", 0.3j)], ["cyclist"]),
+        ([build_box("cyclist"), build_box("pedestrian", 0.5j)], ["cyclist"]),
         ([build_box("bicycle"), build_box("person", 1.5 + 0.3j)], ["cyclist"]),
         ([build_box("motorcycle", score=0.6), build_box("person", 1.5)], ["car"]),
         ([build_box("car"), build_box("person", 0.5 + 0.4j, 0.6)], ["car"]),

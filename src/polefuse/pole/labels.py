@@ -21,9 +21,8 @@ UNKNOWN_LABEL_WARNING: Final = (
 )
 _LIKELY_SCORE: Final = 0.5
 _MOTORCYCLE_SIZE_M: Final = (2.1, 0.8)
-_MAX_TWO_WHEELER_WIDTH_M: Final = 1.2
-# Two bodies cannot have their centres nearer than this.
-_MIN_BODY_DISTANCE_M: Final = 0.4
+# A pedestrian's centre cannot be nearer than this to that of a two-wheeler.
+_TWO_WHEELER_RADIUS_M: Final = 0.6
 # A rider's box ends above the ground, so a camera projects it beyond the two-wheeler. The limits
 # are across the line of sight, and along it as a share of the range.
 _MAX_RIDER_OFFSET_M: Final = 0.7
@@ -101,12 +100,12 @@ def _mark_covered(pedestrians: Detections, vehicles: Detections) -> NDArray[np.b
     lengths_m, widths_m = np.where(np.isnan(sizes_m), typical_m, sizes_m)
     offsets_m = pedestrians["position_m"][:, None] - vehicles["position_m"]
     # Without a heading, only the box's inscribed circle is known to be covered.
-    is_covered = np.abs(offsets_m) < np.maximum(widths_m / 2, _MIN_BODY_DISTANCE_M)
+    is_covered = np.abs(offsets_m) < np.maximum(widths_m / 2, _TWO_WHEELER_RADIUS_M)
     offsets_m = offsets_m * np.exp(-1j * np.nan_to_num(vehicles["heading_rad"]))
     is_in_box = (np.abs(offsets_m.real) < lengths_m / 2) & (np.abs(offsets_m.imag) < widths_m / 2)
     is_covered |= is_in_box & np.isfinite(vehicles["heading_rad"])
     is_credible = vehicles["score"] >= pedestrians["score"][:, None] - _MAX_SCORE_DEFICIT
-    is_credible |= widths_m < _MAX_TWO_WHEELER_WIDTH_M  # a rider often has the higher score
+    is_credible |= widths_m < 2 * _TWO_WHEELER_RADIUS_M  # a rider often has the higher score
     return np.asarray((is_covered & is_credible).any(axis=1))
 
 
