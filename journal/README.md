@@ -28,6 +28,16 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Priorities instead of predictions](token-priorities.md)
 - [Token values from measured effects](measured-token-values.md)
 - [Alarms: an expected-value rule, and the limits of the sensors](alarms.md)
+- [One model of existence and class](existence-model.md)
+- [Bounded corrections and proposals](bounded-calibration.md)
+- [Which part of an intersection nobody observed](unobserved-area.md)
+- [What a detector has to send](detector-input.md)
+- [Boxes that are not at a vehicle's centre](vehicle-boxes.md)
+- [Several cameras on one pole](cameras-of-one-pole.md)
+- [A fit must beat the shipped bundle](fit-validation.md)
+- [Alarms from detections: learned noise, and geometry instead of the pair network](detection-alarms.md)
+- [A takeover just before a collision, or at the end of a turn](late-takeovers.md)
+- [Object IDs that two owners cannot both assign](object-ids.md)
 
 ## Replication and faults
 
@@ -53,6 +63,11 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Accidents that coincide, and a model of several lost disks](compound-accidents.md)
 - [Rollbacks that leave no mark](snapshot-witnesses.md)
 - [A datagram transport between servers](peer-transport.md)
+- [A restore starts a new generation](generations.md)
+- [A gap without two witnesses is lost](never-guess-a-gap.md)
+- [Retention means "at least"](retention-at-least.md)
+- [Each plan names its settings](plans-name-their-settings.md)
+- [Which known issues belong in the fault model](fault-model.md)
 
 ## Performance
 
@@ -75,6 +90,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Tracing frames](frame-trace.md)
 - [Live streams](live-streams.md)
 - [Figures of release 0.1.0](release-0.1-figures.md)
+- [Compilation time](compilation-time.md)
 
 ## Verification
 
@@ -87,6 +103,10 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Assumptions about the kernel and the standards](external-assumptions.md)
 - [Independent attempt to break P2, P3 and P4](safety-review.md)
 - [Review of the tests that changed after 0.2.0](test-review.md)
+- [Test tiers and test time](test-tiers.md)
+- [Review of the wrong answers of release 0.3.0](review-of-wrong-answers.md)
+- [An independent check of coverage, calibration and existence](check-of-coverage-and-existence.md)
+- [An independent check of generations and gaps](check-of-generations-and-gaps.md)
 
 ## Operation
 
@@ -94,6 +114,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Dashboard](dashboard.md)
 - [The kernel cache](kernel-cache.md)
 - [Zones, large sites and maintenance](zones-and-maintenance.md)
+- [The dashboard misstated alarms, faulty poles, primaries and the selection](dashboard-false-statements.md)
 
 ## Bugs
 
@@ -451,4 +472,5 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [upgrade-during-move-stalls-20-s](bug-upgrade-during-move-stalls-20-s.md),
 [upgraded-empty-sector-publishes-abstains](bug-upgraded-empty-sector-publishes-abstains.md),
 [brief-stall-swaps-object-ids](bug-brief-stall-swaps-object-ids.md),
-[full-disk-test-measures-from-the-remedy](bug-full-disk-test-measures-from-the-remedy.md)
+[full-disk-test-measures-from-the-remedy](bug-full-disk-test-measures-from-the-remedy.md),
+[mqtt-online-before-unavailable](bug-mqtt-online-before-unavailable.md)

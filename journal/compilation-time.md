@@ -40,6 +40,15 @@ a third of a core at first, and a warm start paid for five forks. A start now fi
 with compilation forbidden, and starts the jobs only at a miss. The jobs are new interpreters, not forks,
 because a fork that outlived its node would keep the node's ports and the lock on its data directory.
 
+## Result
+
+With calibration's searches moved out of its kernel, `make run` from a fresh clone with empty caches took 4 min 15 s on two cores
+of a busy machine: 57 s to install, about 160 s to compile, and 35 s to run. The aim of three minutes is missed. Fusion's
+kernels compile in sequence in one process, and the pole agent's take 50 s. Splitting the first and shrinking the second are untried.
+
+On Python 3.14 and 3.15 a starred tuple in a `for` statement builds a list, which an internal kernel cannot allocate. conda's
+interpreters also lack `os.memfd_create`, so the node calls the C library's.
+
 ## Rejected
 
 - **Shipping the kernels' signatures,** so that each could be compiled alone. The list would go stale
