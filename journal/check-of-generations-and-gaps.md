@@ -23,7 +23,7 @@ The runs recorded about 38,000 outcomes. No two streamed copies differed, and no
 | 330fca74 | 12 single faults: kills, pauses, empty and stale disks, with and without the host directory | All 1,884 frames of both intersections reread identically on all nodes. |
 | 330fca74 | 5 power failures of two or three nodes, one with an empty disk | No delivered result was lost. The gaps read 410. |
 | 330fca74 | A token that expires | Its stream ended on time. One node still accepted it at that moment, and none at the next check. |
-| 330fca74 | Upgrade from 8723e83 with compiled kernels, a continued backup, and a restore from the old release's backups | Results stopped for 7.5 s, in one run beside three other sites on four cores. All 450 earlier frames reread identically. |
+| 330fca74 | Upgrade from 8723e83 with compiled kernels, a continued backup, and a restore from the old release's backups | Results stopped for 7.5 s beside three other sites on four cores, and for 4.5 s in a later run with finding 4's fix. All earlier frames reread identically. |
 | a9862e25 | Over TLS: `--without` and `--new-credentials`, killed at five points and repeated; the absent node's return; import of a read-only volume | Old tokens, pole keys and the old authority were refused. The absent node served old clients until it was emptied. |
 | a9862e25 | `--without` after a blackout; the remedy for a lost admin token; five nodes with a move after the backups; a rolling upgrade | Every remedy worked as written, and the imports on five nodes recovered all 321 lost results. |
 | a9862e25 | 775 register schedules from seed 63000000, listing every delivered result that read as lost | 16 lost one result each. All had several faults, and had lost the disk of the proposer's voter. |
@@ -37,8 +37,8 @@ The runs recorded about 38,000 outcomes. No two streamed copies differed, and no
 | 1 | `site restore --without` failed after 30 s, and left its frames at 503. | Fixed in 766e2ec4, which had been written meanwhile. Retested. |
 | 2 | An import never recovered the last result before a kill. | Fixed in 766e2ec4. With all three volumes, 3 of 3 retests lost nothing. |
 | 3 | An import accepted results that were relative to a centre which the restore had forgotten. | Fixed in 8c842368. Retested. |
-| 4 | On a site that 0.3.0 had restored, an abandoned volume is of the initial generation too. Mounted after the upgrade, it made all nodes serve 48 results of a forgotten intersection under its reused ID. | Open when this was written. |
-| 5 | An import refused a volume of 0.1.0, and its message told the operator to move a vote file out of the live directory. | Open when this was written. |
+| 4 | On a site that 0.3.0 had restored, an abandoned volume is of the initial generation too. Mounted after the upgrade, it made all nodes serve 48 results of a forgotten intersection under its reused ID. | Fixed in 773eafe8. Retested: that node is refused, and the others answer 410. |
+| 5 | An import refused a volume of 0.1.0, and its message told the operator to move a vote file out of the live directory. | 773eafe8 imports it: 358 frames per sector in a retest. A reread of the whole history then did not finish, probably because that release's last frames are only votes, which stay lost. |
 | 6 | `check_lost_frames` accepted a forged 410 for an old result after two single faults 20 s apart. | Fixed in 567753b7. Both forged reads are now reported. |
 | 7 | The manual omitted the backup timer of a replacement server, what an absent node serves after `--new-credentials`, and that 0.3.0 allows no rolling upgrade. | Corrected. |
 
