@@ -251,3 +251,10 @@ A shed frame that is decided early waits for the next frame, or for a timer 60 m
 The test had passed by chance, until a change to the calibration moved its trajectory. A timer that lags by 60 ms or more now publishes the held frames at once.
 In virtual time, over 20 overloads of 60 frames with lags of 100 to 195 ms per frame, late outcomes after the first five fell from 9 to 3, for 0.2% more publications.
 We have not examined those three, nor measured the change on real processes.
+
+## A lagging member still costs uploads
+
+After a thinned sector has moved to an idle member, the member whose timers lag by 50 ms makes about 14 frames in every 45 fuse
+fewer poles, 4 to 7 of 8. The code of 0.3.0 does the same in two of three start phases. The cause was not isolated; the periodic
+retry of that member is the suspect. `test_thinned_sector_moves_to_a_member_with_idle_cpu` looked at one frame, which an unrelated change
+moved into such a dip. It now requires 20 consecutive full frames, and half of the last 60.

@@ -137,8 +137,10 @@ def test_hazard_opens_its_saved_frames(page, cluster):
     suffix = ", incomplete" if result.get("is_incomplete") else ""
     expect(page.locator("#frame-facts dd").first).to_have_text(f"{expected_count}{suffix}")
     assert result["tokens"]
+    prefixes = {item["pole"]: f"{item['reason']} · " for item in result.get("impaired_poles", ())}
     for item in result["tokens"]:
-        expected_text = re.compile(f"^{len(item['indices'])} tokens? · {sum(item['rates'])} B")
+        counts = f"{len(item['indices'])} tokens? · {sum(item['rates'])} B"
+        expected_text = re.compile(f"^{prefixes.get(item['pole'], '')}{counts}")
         expect(page.locator(f"#poles [data-id='{item['pole']}'] small")).to_have_text(expected_text)
 
     page.click("#previous-frame")
