@@ -107,6 +107,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Review of the wrong answers of release 0.3.0](review-of-wrong-answers.md)
 - [An independent check of coverage, calibration and existence](check-of-coverage-and-existence.md)
 - [An independent check of generations and gaps](check-of-generations-and-gaps.md)
+- [Tests that were replaced after 0.3.0](replaced-tests.md)
 
 ## Operation
 

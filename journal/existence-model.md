@@ -18,7 +18,7 @@ log-odds over −0.2, the prior of 1.67 included, counted towards confirmation. 
 ## Results
 
 Tuning used seeds below 1000. These runs are closed-loop, with 25 intersections for 30 s on seeds 2000 to 2002. Error rates are per 100 true objects.
-The later figures include the same session's changes to alarms, vehicle boxes and calibration.
+The later figures include the concurrent changes to alarms, vehicle boxes and calibration.
 
 | Input | False | Missed | Accuracy |
 |---|--:|--:|--:|
