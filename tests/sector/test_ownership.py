@@ -7,6 +7,7 @@ from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
+from tests.support.known_issues import mark_known_issue
 from tests.support.pole.detectors import Detector, DetectorCluster, list_pedestrians
 from tests.support.sector.ownership import assert_fresh_results, run_overload
 from tests.support.sector_cluster import (
@@ -301,7 +302,8 @@ def test_owner_with_slow_commits_still_waits_for_a_sector_wide_delay_spike(monke
     assert_fresh_results(cluster, cluster.run_frames(8))
 
 
-def test_thinned_sector_moves_to_a_member_with_idle_cpu():
+def list_full_frames_after_thinning():
+    """Return for each of the last 60 frames whether it has all poles, while one member lags."""
     cluster = start_cluster()
     cluster.timer_lags_ns = dict.fromkeys(range(3), 120 * MILLISECOND_NS)
     cluster.run_frames(8)
@@ -309,10 +311,19 @@ def test_thinned_sector_moves_to_a_member_with_idle_cpu():
     assert len(list_fused_poles(cluster.run_frames(60)[-1:])) < 8
     busy_node = cluster.owner_node
     cluster.timer_lags_ns = dict.fromkeys(range(3), 0) | {busy_node: 50 * MILLISECOND_NS}
-    # The lagging member still costs some uploads every few seconds.
     is_full = [len(list_fused_poles([outcome])) == 8 for outcome in cluster.run_frames(120)[-60:]]
-    assert any(all(is_full[start : start + 20]) for start in range(41)) and sum(is_full) >= 30
     assert cluster.owner_node != busy_node
+    return is_full
+
+
+def test_thinned_sector_moves_to_a_member_with_idle_cpu():
+    is_full = list_full_frames_after_thinning()
+    assert any(all(is_full[start : start + 20]) for start in range(41)) and sum(is_full) >= 30
+
+
+@mark_known_issue("a member whose timers lag costs uploads every few seconds")
+def test_lagging_standby_costs_no_uploads():
+    assert all(list_full_frames_after_thinning())
 
 
 @pytest.mark.parametrize("offset_frames", [0.1, 0.3, 0.5, 0.9])

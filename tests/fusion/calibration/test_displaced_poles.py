@@ -11,13 +11,16 @@ from polefuse.simulation.scenario_file import parse_scenario
 from tests.support.fusion.calibration import fuse_batches, simulate_world, survey_wrongly
 from tests.support.known_issues import mark_known_issue
 
-# The kernels round differently with bounds checks, and both cases are that close to their limits.
-MARGINAL = mark_known_issue("moved poles are found late at a small budget", is_deterministic=False)
-MARKS = [MARGINAL] if numba.config.BOUNDSCHECK else []
+# Both cases fail only in the build with bounds checks, so the detector has no margin in them.
+FALSE_REPORT, LATE_REPORT = (
+    [mark_known_issue(reason, is_deterministic=False)] if numba.config.BOUNDSCHECK else []
+    for reason in ("a pole that did not move is reported", "moved poles are found late")
+)
 
 
 @pytest.mark.parametrize(
-    ("angle_deg", "offset_m"), [pytest.param(0, 3, marks=MARKS), pytest.param(8, 0, marks=MARKS)]
+    ("angle_deg", "offset_m"),
+    [pytest.param(0, 3, marks=FALSE_REPORT), pytest.param(8, 0, marks=LATE_REPORT)],
 )
 def test_poles_that_move_at_a_settled_intersection_are_reported_within_2_s(angle_deg, offset_m):
     event = {"kind": "degrade_poles", "mode": "misaligned", "at_s": 16}
