@@ -2,9 +2,7 @@
 
 import numpy as np
 
-from benchmarks.pole_calibration import record_health
 from polefuse.constants import CAR, PEDESTRIAN
-from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
 from tests.support.fusion.ambiguous_detections import (
     count_objects_from_disjoint_views,
@@ -12,7 +10,7 @@ from tests.support.fusion.ambiguous_detections import (
     create_path,
     measure_merged_share,
 )
-from tests.support.fusion.calibration import fuse_batches, simulate_world, survey_wrongly
+from tests.support.fusion.calibration import fuse_batches, simulate_world
 from tests.support.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.support.fusion.detection_sweep import (
     ERROR_LIMITS,
@@ -22,22 +20,6 @@ from tests.support.fusion.detection_sweep import (
 from tests.support.fusion.signal_traffic import RoadUser
 from tests.support.known_issues import mark_known_issue
 from tests.support.simulation.virtual_run import compute_report
-
-
-@mark_known_issue("poles are compared only with those of their own intersection")
-def test_survey_that_shifts_all_poles_of_an_intersection_is_reported():
-    layout, batches, _ = simulate_world()
-    is_shifted = np.arange(16) < 4
-    fusion = fuse_batches(survey_wrongly(layout, is_shifted, 0, (3, 0)), batches)[0]
-    is_reported = fusion.pole_health.is_misaligned | fusion.pole_health.is_ambiguous
-    assert is_reported[is_shifted].all()
-
-
-@mark_known_issue("a latency is measured only against the other poles of the intersection")
-def test_latency_that_starts_on_all_poles_at_once_is_reported():
-    event = {"kind": "degrade_poles", "mode": "stale", "delay_ms": 500, "fraction": 1, "at_s": 4}
-    settings = {"seed": 21, "duration_s": 15, "site": {"intersections": 4}, "events": [event]}
-    assert record_health(parse_scenario(settings))[-1].is_stale.any()
 
 
 @mark_known_issue("the class of one bus is wrong")

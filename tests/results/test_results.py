@@ -77,6 +77,9 @@ def test_json_holds_the_stored_values(outcome):
         for result in results
         for item in result.impaired_poles
     ] == list(zip(*outcome.impairments[1:], strict=True))
+    assert [result.survey_status for result in results] == [
+        ("unverified", "relative")[status] for status in outcome.survey_statuses
+    ]
     _, rectangles_m, user_masks = outcome.unobserved
     for name, bit in (("vehicles", VEHICLE_BIT), ("pedestrians", PEDESTRIAN_BIT)):
         listed = [item for result in results for item in getattr(result.unobserved_area_m, name)]

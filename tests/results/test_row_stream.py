@@ -50,7 +50,7 @@ def test_damaged_record_is_rendered_or_raises_value_error(start, length, inserti
 
 def test_rows_have_the_documented_layout_of_version_3():
     layouts = ["".join(dtype[name].char for name in dtype.names) for dtype in ROW_DTYPES]
-    assert layouts == ["IBiHHHBBBH", "IBHhhhhhBBBBbHHB", "IIBHHB", "IB", "BH", "IB", "hhhhB"]
+    assert layouts == ["IBiHHHBBBHB", "IBHhhhhhBBBBbHHB", "IIBHHB", "IB", "BH", "IB", "hhhhB"]
 
 
 @pytest.mark.parametrize("reason", AbstainReason)

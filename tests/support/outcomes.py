@@ -82,4 +82,5 @@ def build_outcome(seed=0, intersection_count=25, object_count=22, token_count=10
             np.column_stack([corners_m, corners_m + np.int16(10)]),
             (1 + pole_ids % 3).astype(np.uint8),
         ),
+        (offsets[:-1] % 3 > 0).astype(np.uint8),
     )

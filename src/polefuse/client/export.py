@@ -45,6 +45,7 @@ _SCHEMA: Final = pa.schema(
         "is_incomplete": pa.bool_(),
         "impaired_poles": pa.list_(pa.struct({"pole": pa.int32(), "reason": pa.string()})),
         "unobserved_area_m": pa.struct({"vehicles": _RECTANGLES, "pedestrians": _RECTANGLES}),
+        "survey_status": pa.string(),
     }
 )
 

@@ -7,11 +7,14 @@ from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.recovery.disk_losses import DiskLosses
 from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.requests import (
+    NO_PLAN,
+    AcceptRecord,
     EpochsRecord,
     FingerprintRecord,
     LogRecord,
     LossRecord,
     ManifestRecord,
+    PlanRecord,
     StorageCompletion,
 )
 
@@ -25,7 +28,16 @@ def build_checkpoint(
     previous = FrameSet(learner.durable_manifest.stored_bounds)
     if omitted_bounds := previous.subtract(FrameSet(manifest.stored_bounds)).bounds:
         fail_invariant(f"a checkpoint omits the frames {omitted_bounds}, whose votes are pruned")
-    return [epoch_log.build_record(), losses.record, *acceptor.list_records(), manifest]
+    votes = acceptor.list_records()
+    return [epoch_log.build_record(), losses.record, learner.newest_plan, *votes, manifest]
+
+
+def find_newest_plan(records: list[LogRecord]) -> PlanRecord:
+    """Return the plan of the highest frame in a vote log. It may not have been decided."""
+    plans = [record for record in records if isinstance(record, PlanRecord)]
+    spans = [record.span for record in records if isinstance(record, AcceptRecord)]
+    plans += [PlanRecord(span.start, span.value.plan) for span in spans if span.value.plan]
+    return max(plans, key=lambda record: record.frame, default=NO_PLAN)
 
 
 def load_records(
@@ -45,8 +57,9 @@ def load_records(
             learner.load_manifest(record)
         elif isinstance(record, LossRecord):
             losses.record = record
-        elif not isinstance(record, FingerprintRecord):
+        elif not isinstance(record, FingerprintRecord | PlanRecord):
             acceptor.load_record(record)
+    learner.newest_plan = find_newest_plan(completion.records)
     learner.load_spans(acceptor.list_accepted_spans())
     losses.add_confirmations(completion.host_confirmations)
     if completion.is_copy or not has_epochs:

@@ -12,6 +12,16 @@ VEHICLE_BIT, PEDESTRIAN_BIT = 1, 2
 ALL_USERS_MASK: Final = VEHICLE_BIT | PEDESTRIAN_BIT
 
 
+class SurveyStatus(IntEnum):
+    """How far traffic has verified the poses and latencies of an intersection's poles.
+
+    The JSON form is the name in lower case. Stored outcomes hold the values: only append members.
+    """
+
+    UNVERIFIED = 0  # some pole has not agreed with another, so its objects may be misplaced
+    RELATIVE = 1  # each pole agrees with another; an error that they share is unobservable
+
+
 class ImpairmentReason(IntEnum):
     """Why a result lacks or doubts a pole. The JSON form is the name in lower case.
 

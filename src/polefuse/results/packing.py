@@ -192,12 +192,12 @@ def _copy_rectangles(area: AreaTable, results: Rows, rows: Rows) -> int:
 
 @kernel
 def _encode_outcome(
-    columns: tuple[NDArray[np.int64], NDArray[np.uint8], NDArray[np.int64], NDArray[np.bool_]],
+    columns: tuple[NDArray[Any], ...],
     tables: tuple[ObjectTable, HazardTable, TokenTable, ImpairmentTable, AreaTable],
     words: bytearray,
 ) -> Encoding:
     """Convert columns and tables to fixed-point rows, and pass those to encode_all_tables."""
-    intersection_ids, abstain_reasons, evidence_ages_ms, is_incomplete = columns
+    intersection_ids, abstain_reasons, evidence_ages_ms, is_incomplete, survey_statuses = columns
     results = np.zeros(len(intersection_ids), RESULT_ROW)
     objects = np.empty(tables[0].offsets[-1], OBJECT_ROW)
     hazards = np.empty(tables[1].offsets[-1], HAZARD_ROW)
@@ -211,6 +211,7 @@ def _encode_outcome(
         result["evidence_age_ms"] = min(evidence_ages_ms[index], _INT32_MAX)
         result["incomplete_flag"] = is_incomplete[index]
         result["has_coverage"] = not abstain_reasons[index]
+        result["survey_status"] = survey_statuses[index] * result["has_coverage"]
     object_count = _quantize_objects(tables[0], results, objects)
     hazard_count = _quantize_hazards(tables[1], results, hazards)
     pole_count, token_count = _group_tokens(tables[2], results, poles, tokens)
@@ -244,6 +245,7 @@ def pack_outcome(outcome: SectorOutcome) -> bytes:
         outcome.abstain_reasons,
         outcome.evidence_age_ms,
         outcome.is_incomplete,
+        outcome.survey_statuses,
     )
     encoding = _encode_outcome(columns, tables, words)
     return finish_outcome(outcome.model_hash, outcome.phase_ns, words, encoding)
@@ -347,4 +349,5 @@ def unpack_outcome(packed: bytes) -> SectorOutcome:
             np.column_stack([rows.rectangles[name] for name in _EDGE_NAMES]),
             rows.rectangles["user_mask"].astype(np.uint8),
         ),
+        survey_statuses=rows.results["survey_status"].astype(np.uint8),
     )

@@ -22,7 +22,7 @@ from polefuse.results.chunks import (
     encode_text,
     write_text,
 )
-from polefuse.results.coverage import PEDESTRIAN_BIT, VEHICLE_BIT, ImpairmentReason
+from polefuse.results.coverage import PEDESTRIAN_BIT, VEHICLE_BIT, ImpairmentReason, SurveyStatus
 from polefuse.results.row_types import OutcomeRows, Rows, Tables
 from polefuse.results.rows import decode_all_tables, parse_header
 from polefuse.results.tables import (
@@ -79,6 +79,9 @@ _COVARIANCE: Final = encode_text(',"covariance_m2":[')
 _DUPLICATE_OF: Final = encode_text(',"duplicate_of":')
 _ALTERNATIVE_CLASS_BY_INDEX: Final = _build_text_table(
     (f',"alternative_class":"{name}"' for name in CLASS_NAMES), row_bytes=40
+)
+_SURVEY_STATUS_BY_INDEX: Final = _build_text_table(
+    (f',"survey_status":"{status.name.lower()}"' for status in SurveyStatus), row_bytes=32
 )
 _IMPAIRED_POLES: Final = encode_text(',"impaired_poles":[')
 _REASON_BY_INDEX: Final = _build_text_table(
@@ -310,6 +313,8 @@ def _render_rows(tables: Tables, request: _Request) -> list[tuple[int, int, int]
             end = write_text(buffer, start + CHUNK_HEADER_BYTES, prefix)
             end = _write_summary(buffer, end, result, frame, capture_time_ms)
             if result["has_coverage"]:
+                status = np.uint64(result["survey_status"])
+                end = _write_table_text(buffer, end, _SURVEY_STATUS_BY_INDEX, status)
                 end = _write_coverage(buffer, end, own_impairments, own_rectangles)
             end = _write_arrays(buffer, end, own_objects, own_hazards, own_poles, tokens)
             end = write_text(buffer, end, suffix)

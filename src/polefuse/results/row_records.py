@@ -10,7 +10,7 @@ from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Se
 from typing import Any, Final
 
 from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MILLISECOND_NS
-from polefuse.results.coverage import PEDESTRIAN_BIT, VEHICLE_BIT, ImpairmentReason
+from polefuse.results.coverage import PEDESTRIAN_BIT, VEHICLE_BIT, ImpairmentReason, SurveyStatus
 from polefuse.results.row_types import ROW_DTYPES
 from polefuse.results.schema import (
     DetectedObject,
@@ -46,6 +46,7 @@ _REASON_NAMES: Final = tuple(reason.name.lower() if reason else None for reason 
 _FLAG_VALUES: Final = (False, True, None)
 _KIND_NAMES: Final = tuple(kind.name.lower() for kind in HazardKind)
 _IMPAIRMENT_NAMES: Final = tuple(reason.name.lower() for reason in ImpairmentReason)
+_SURVEY_NAMES: Final = tuple(status.name.lower() for status in SurveyStatus)
 _CLASSES_BY_NUMBER: Final = (None, *CLASS_NAMES)
 # By the value of a one-byte field.
 _VARIANCES_M2: Final = tuple((steps * SIGMA_STEP_CM) ** 2 / 10_000 for steps in range(256))
@@ -97,7 +98,7 @@ def _parse_tables(record: bytes) -> Result:
 
     (result,) = read_table(_RESULT, 1)
     intersection, reason, age_ms, object_count, hazard_count, pole_count, incomplete = result[:7]
-    has_coverage, impairment_count, rectangle_count = result[7:]
+    has_coverage, impairment_count, rectangle_count, survey_status = result[7:]
     objects = _build_objects(list(read_table(_OBJECT, object_count)))
     hazards = [
         Hazard(
@@ -137,6 +138,7 @@ def _parse_tables(record: bytes) -> Result:
         is_incomplete=_FLAG_VALUES[incomplete],
         impaired_poles=impaired_poles if has_coverage else None,
         unobserved_area_m=area if has_coverage else None,
+        survey_status=_SURVEY_NAMES[survey_status] if has_coverage else None,
     )
 
 

@@ -17,7 +17,7 @@ from polefuse.results.chunks import (
     write_rows,
     write_text,
 )
-from polefuse.results.coverage import ImpairmentReason
+from polefuse.results.coverage import ImpairmentReason, SurveyStatus
 from polefuse.results.rendering import render_decoded
 from polefuse.results.row_records import RECORD_HEADER, RECORD_SIZE, iterate_records
 from polefuse.results.row_types import (
@@ -150,7 +150,7 @@ def render_record(record: bytes) -> bytes:
 
     results = read_table(RESULT_ROW, 1)
     intersection, abstain_reason, _, object_count, hazard_count, pole_count, *rest = results.item()
-    flag, _, impairment_count, rectangle_count = rest
+    flag, _, impairment_count, rectangle_count, survey_status = rest
     objects = read_table(OBJECT_ROW, object_count)
     hazards = read_table(HAZARD_ROW, hazard_count)
     poles = read_table(POLE_ROW, pole_count)
@@ -162,6 +162,7 @@ def render_record(record: bytes) -> bytes:
         offset != len(record)
         or not 0 <= frame < _MAX_FRAME
         or abstain_reason >= len(AbstainReason)
+        or survey_status >= len(SurveyStatus)
         or max(objects["class_index"].tobytes(), default=0) >= CLASS_COUNT
         or max(objects["alternative_class_number"].tobytes(), default=0) > CLASS_COUNT
         or max(objects["duplicate_number"].tolist(), default=0) > object_count

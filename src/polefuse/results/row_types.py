@@ -22,6 +22,7 @@ RESULT_ROW: Final = np.dtype(
         ("has_coverage", "u1"),  # 0 in an abstain, and if the outcome's format had no such tables
         ("impairment_count", "u1"),
         ("rectangle_count", "<u2"),
+        ("survey_status", "u1"),  # a SurveyStatus, if has_coverage
     ]
 )
 OBJECT_ROW: Final = np.dtype(
@@ -73,7 +74,7 @@ ROW_DTYPES: Final = (
 )
 Tables = tuple[Rows, Rows, Rows, Rows, Rows, Rows, Rows]  # in the order of ROW_DTYPES
 # The columns that outcome format 4 appended to RESULT_ROW and OBJECT_ROW.
-RESULT_EXTENSION: Final = ("has_coverage", "impairment_count", "rectangle_count")
+RESULT_EXTENSION: Final = ("has_coverage", "impairment_count", "rectangle_count", "survey_status")
 OBJECT_EXTENSION: Final = ("extra_length_dm", "duplicate_number", "alternative_class_number")
 
 

@@ -73,9 +73,10 @@ class Result(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     model_hash: str
     # Whether objects may be missing; None if version 0.1 saved the result.
     is_incomplete: bool | None = None
-    # Both are None in an abstain, and in a result that version 0.3 or earlier saved.
+    # These are None in an abstain, and in a result that version 0.3 or earlier saved.
     impaired_poles: list[ImpairedPole] | None = None
     unobserved_area_m: UnobservedArea | None = None
+    survey_status: str | None = None  # the name of a SurveyStatus
 
     def get_unobserved_area(self) -> UnobservedArea:
         """Return where objects may be missing, also for an abstain or an older result."""

@@ -117,3 +117,4 @@ class SectorOutcome(NamedTuple):
     is_incomplete: NDArray[np.bool_]
     impairments: ImpairmentTable
     unobserved: AreaTable
+    survey_statuses: NDArray[np.uint8]  # [intersection], SurveyStatus

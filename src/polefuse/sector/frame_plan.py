@@ -66,3 +66,11 @@ def decode_frame_plan(content: bytes, revision: int) -> FramePlan | None:
     except msgspec.DecodeError:
         return None
     return plan if plan.revision in (revision, None) else None
+
+
+def decode_pole_faults(content: bytes) -> bytes | None:
+    """Return pole_faults of a plan of any revision; None if it is empty or of another version."""
+    try:
+        return _DECODER.decode(content).pole_faults
+    except msgspec.DecodeError:
+        return None

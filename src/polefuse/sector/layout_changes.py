@@ -125,6 +125,7 @@ def select_intersections(outcome: SectorOutcome, intersection_ids: list[int]) ->
         is_incomplete=np.append(outcome.is_incomplete, False)[indices],
         impairments=_select_table(outcome.impairments, indices),
         unobserved=_select_table(outcome.unobserved, indices),
+        survey_statuses=np.append(outcome.survey_statuses, np.uint8(0))[indices],
     )
 
 

@@ -337,6 +337,7 @@ class SectorPipeline:
             is_incomplete=is_incomplete,
             impairments=impairments,
             unobserved=unobserved,
+            survey_statuses=self.fusion.calibration.list_survey_statuses(),
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(

@@ -14,6 +14,7 @@ from polefuse.constants import (
     PLAN_HORIZON_FRAMES,
     PLAN_LEAD_FRAMES,
 )
+from polefuse.replication.checkpoints import find_newest_plan
 from polefuse.replication.interface import (
     Decision,
     Effects,
@@ -30,7 +31,7 @@ from polefuse.sector.bundles import SectorBundles
 from polefuse.sector.collection import FrameCollection
 from polefuse.sector.coverage.handover import MAP_PREFIX, attach_maps, receive_maps
 from polefuse.sector.downlink import Downlink
-from polefuse.sector.frame_plan import FramePlan, decode_frame_plan
+from polefuse.sector.frame_plan import FramePlan, decode_frame_plan, decode_pole_faults
 from polefuse.sector.grant_ledger import GrantLedger
 from polefuse.sector.ingest import Ingest
 from polefuse.sector.outcomes import DecidedOutcomes
@@ -47,7 +48,7 @@ from polefuse.sector.settings import SectorSettings, build_outage
 from polefuse.sector.shedding import RELEASE_SLACK_NS, EarlyAbstains, convert_outage
 from polefuse.sector.status import SectorCounters, SectorStatus
 from polefuse.storage.limits import MAX_FRAME
-from polefuse.storage.requests import StorageCompletion
+from polefuse.storage.requests import LoadVotes, StorageCompletion
 from polefuse.storage.values import Epoch, Owner
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import compute_bundle_tag
@@ -145,6 +146,9 @@ class SectorReplica:
 
     def complete_storage(self, now: Instant, completion: StorageCompletion) -> None:
         """Handle the completion of a storage request."""
+        if isinstance(completion.request, LoadVotes):
+            plan = find_newest_plan(completion.records).plan
+            self._proposer.pole_faults = decode_pole_faults(plan)
         self._replica.complete_storage(now, completion)
         self._collect_effects(now)
 

@@ -121,8 +121,18 @@ class FingerprintRecord(_Record, frozen=True, tag=7):
     inode: int = 0  # since storage format 4
 
 
+class PlanRecord(_Record, frozen=True, tag=8):
+    """The newest plan, for the application's state in it. Its vote may have been pruned."""
+
+    frame: int
+    plan: bytes
+
+
+NO_PLAN: Final = PlanRecord(NO_FRAME, b"")
+
 LogRecord = (
     LossRecord
+    | PlanRecord
     | FingerprintRecord
     | PromiseRecord
     | AcceptRecord

@@ -6,9 +6,11 @@ The accepted values are those of the site file and the bundle. The knock is zero
 own view has shown one. The correction is the rest of the estimate, scaled to the limits here.
 """
 
+import cmath
 import math
 from typing import Final
 
+from polefuse.fusion.calibration.agreement import get_pair
 from polefuse.fusion.calibration.field_of_view import publish_visibilities
 from polefuse.fusion.calibration.sightings import get_survey_rotation
 from polefuse.fusion.calibration.state import (
@@ -26,6 +28,7 @@ from polefuse.fusion.forgetting import forget_pole
 from polefuse.fusion.geometry import clip_magnitude, wrap_angle
 from polefuse.fusion.slots import Record, RecordArray, SlotTable
 from polefuse.jit import internal_kernel, kernel
+from polefuse.results.coverage import SurveyStatus
 from polefuse.simd.reference import Reference
 
 # A correction moves no point within LIMIT_RANGE_M of its pole by more than MAX_CORRECTION_M.
@@ -40,6 +43,7 @@ _ASSESSMENT_PERIOD_FRAMES: Final = 20
 # A pole whose tokens at TYPICAL_RANGE_M move by more than _JUMP_M loses the slots it alone saw.
 TYPICAL_RANGE_M: Final = 25.0
 _JUMP_M: Final = 1.5
+_UNVERIFIED, _RELATIVE = map(int, SurveyStatus)
 
 
 @internal_kernel
@@ -110,6 +114,37 @@ def _write_pose(group: Record, monitor: Record, member: int, pole: Record) -> bo
 
 
 @internal_kernel
+def _measure_centre_shift(group: Record, monitors: RecordArray, member: int) -> complex:
+    """Return how far the deviations of the pose move the centre of the intersection."""
+    monitor = monitors[group.pole_rows[member]]
+    x_m = _measure_deviation(group, monitor, member, X)
+    y_m = _measure_deviation(group, monitor, member, Y)
+    rotation = cmath.rect(1.0, _measure_deviation(group, monitor, member, HEADING))
+    return complex(complex(x_m, y_m) + (rotation - 1) * (group.centre_m - group.origins_m[member]))
+
+
+@internal_kernel
+def _check_survey(group: Record, monitors: RecordArray) -> None:
+    """Set the group's survey_status, and is_discordant of its members.
+
+    A pole is discordant if its survey is over MAX_CORRECTION_M from that of each verified partner.
+    Least squares divides such an error between two poles, so neither estimate shows it.
+    """
+    group.survey_status = _RELATIVE
+    for member, row in enumerate(group.pole_rows[: group.member_count]):
+        partner_count = concordant_count = 0
+        shift_m, monitor = _measure_centre_shift(group, monitors, member), monitors[row]
+        for other, other_row in enumerate(group.pole_rows[: group.member_count]):
+            if get_pair(group, member, other).is_verified and not monitors[other_row].has_proposal:
+                distance_m = abs(_measure_centre_shift(group, monitors, other) - shift_m)
+                partner_count += 1
+                concordant_count += distance_m <= MAX_CORRECTION_M
+        monitor.is_discordant = partner_count > 0 and concordant_count == 0
+        if monitor.is_faulty or not concordant_count:
+            group.survey_status = _UNVERIFIED
+
+
+@internal_kernel
 def _apply_group(
     state: CalibrationState, group: Record, poles: RecordArray, table: SlotTable, frame: int
 ) -> None:
@@ -139,6 +174,7 @@ def _apply_group(
         if group.updated_frame == group.compared_frame:
             publish_visibilities(monitor, pole, get_survey_rotation(pole))
     group.needs_assessment &= is_assessment_due
+    _check_survey(group, state.monitors)
 
 
 @kernel

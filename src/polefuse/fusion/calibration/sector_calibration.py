@@ -91,6 +91,7 @@ class SectorCalibration:
             scene=np.zeros(1, SCENE_DTYPE),
             scratch_group=np.zeros(1, GROUP_DTYPE),
         )
+        self._survey_statuses = groups["survey_status"]
         self._state.monitors["axis"] = np.exp(1j * layout.pole_heading_rad)
         self._state.sector["detection_rate"] = INITIAL_DETECTION_RATE
         self._reference = create_reference(self._state)
@@ -128,6 +129,9 @@ class SectorCalibration:
         is_reported &= ~(monitors["is_frozen"] | is_inconsistent)
         is_misaligned = np.hypot(errors[:, X], errors[:, Y]) > MISALIGNED_M
         is_misaligned |= abs(heading_rad) > MISALIGNED_RAD
+        # Without a third pole, either of two discordant ones may be the wrong one.
+        is_suspect = monitors["is_discordant"] & ~(is_misaligned | has_proposal)
+        is_misaligned |= is_suspect
         is_stale = is_reported & (abs(errors[:, LATENCY]) > STALE_S)
         return PoleHealth(
             weights=self._poles["weight"].copy(),
@@ -137,7 +141,7 @@ class SectorCalibration:
             is_stale=is_stale,
             is_knocked=is_knocked,
             has_proposal=has_proposal,
-            is_ambiguous=monitors["is_ambiguous"].copy(),
+            is_ambiguous=monitors["is_ambiguous"] | is_suspect,
             is_doubtful=self.find_doubtful_poles(),
             witness_counts=witness_counts,
             road_user_counts=monitors["road_user_count"].copy(),
@@ -150,6 +154,10 @@ class SectorCalibration:
     def find_doubtful_poles(self) -> NDArray[np.bool_]:
         """Return by pole row whether the pole is fused, although its objects may be misplaced."""
         return np.asarray(self._poles["is_doubtful"], np.bool_)
+
+    def list_survey_statuses(self) -> NDArray[np.uint8]:
+        """Return the SurveyStatus of each intersection."""
+        return np.array(self._survey_statuses)
 
     def pack_faults(self) -> bytes:
         """Return the knocks, proposals and exclusions, which no new owner may lack."""

@@ -89,6 +89,7 @@ MONITOR_DTYPE: Final = np.dtype(
         ("axis", np.complex64),  # the surveyed heading, of unit length
         ("miss_evidence", np.float32, BEARING_BIN_COUNT),  # see health.py
         *((name, np.bool_) for name in (*FAULT_FLAGS, "is_excluded", "is_faulty")),
+        ("is_discordant", np.bool_),  # see applied_poses._check_survey
         ("log_count", np.int64),  # of the points that were ever logged
         ("road_user_count", np.int64),  # that supported its proposal
         # See knocks.py.
@@ -140,6 +141,7 @@ GROUP_DTYPE: Final = np.dtype(
         *((name, np.int64) for name in ("resume_frame", "alert_end_frame")),
         ("period", np.int64),  # the frames between its comparisons
         ("is_due", np.bool_),  # in this frame, by its period
+        ("survey_status", np.uint8),
         ("is_changed", np.bool_),  # since its estimates were applied
         *((name, np.bool_) for name in ("needs_assessment", "needs_search")),
         ("pole_rows", np.int64, MAX_MEMBERS),

@@ -13,7 +13,7 @@ from polefuse.replication.outbox import Outbox
 from polefuse.replication.recovery.fence import Fence
 from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.history_files import update_lost_frames
-from polefuse.storage.requests import ManifestRecord
+from polefuse.storage.requests import NO_PLAN, ManifestRecord, PlanRecord
 from polefuse.storage.values import LOST_OUTCOME, NO_FRAME, HistoryEntry, Span
 
 
@@ -35,6 +35,7 @@ class Learner:
         self.lost = FrameSet()  # stored with LOST_OUTCOME, as far as writes and reads have shown
         self.cache: dict[int, Span] = {}  # by start: unstored spans and the newest stored ones
         self.newest_frame = NO_FRAME  # learned by this incarnation
+        self.newest_plan = NO_PLAN
         self.expiry_frame = 0
         self.service = ServiceRecord()
         self.history_error: str | None = None  # of the latest write to the history files
@@ -107,6 +108,8 @@ class Learner:
         else:
             if span.value.author is not None:
                 self.service.frames.add_range(span.start, span.stop)
+            if span.value.plan and span.start > self.newest_plan.frame:
+                self.newest_plan = PlanRecord(span.start, span.value.plan)
             self.cache[span.start] = span
             self.known.add_range(span.start, span.stop)
             if span.stop > self.newest_frame:
