@@ -23,6 +23,8 @@ from polefuse.constants import (
     PEER_PROTOCOL_VERSION,
     POLE_PROTOCOL_VERSION,
 )
+from polefuse.maps import documents
+from polefuse.maps.properties import PROPERTY_TYPES
 from polefuse.node_api.versions import VERSION_HEADERS, describe_incompatibility
 from polefuse.replication import messages
 from polefuse.results import rows
@@ -131,6 +133,9 @@ FORMATS = {
     f"storage {framing.STORAGE_FORMAT_VERSION}": sample_storage,
     f"outcome {rows.FORMAT_VERSION}": sample_outcome,
     f"bundle {bundle.FORMAT_VERSION}": sample_bundle,
+    f"map {documents.FORMAT_VERSION}": lambda: describe_types(
+        documents.SectorMap, documents.Feature, *PROPERTY_TYPES.values()
+    ),
     "pole file 1": lambda: describe_types(PoleFile),
     ROW_STREAM_TYPE: sample_row_stream,
 }

@@ -5,6 +5,7 @@ import sys
 
 
 def test_administration_commands_do_not_import_numba():
-    modules = ", ".join(f"polefuse.cli.{name}" for name in ("site", "keys", "status", "backup"))
+    names = ("site", "keys", "status", "backup", "map")
+    modules = ", ".join(f"polefuse.cli.{name}" for name in names)
     program = f"import sys, {modules}; sys.exit('numba' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", program]).returncode == 0

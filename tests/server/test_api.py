@@ -8,6 +8,7 @@ import jsonschema
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from polefuse.maps.documents import NO_FEATURES, encode_sector_map
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import render_record
 from tests.support.process_cluster import Cluster, read_events, wait_until
@@ -122,12 +123,14 @@ def test_responses_match_the_openapi_description(cluster, results):
         "hash": json.loads(results[frame])["model_hash"],
     }
     query = f"?first_frame={frame}&last_frame={frame}&until={frame}"
-    for name in ("proposal", "permits", "restore"):
+    for name in ("proposal", "permits", "restore", "maps"):
         assert list(document["paths"].pop(f"/v1/admin/{name}")) == ["put"]
+    sector_map = encode_sector_map({0: NO_FEATURES})
+    map_hash = json.loads(cluster.fetch(url, "/v1/admin/maps", admin, "PUT", sector_map)[1])
     for template, operations in document["paths"].items():
         operation = operations["get"]
         cases = [
-            (values, admin, 200),
+            (values | ({"hash": map_hash} if "/maps/" in template else {}), admin, 200),
             (values, {"Authorization": ""}, 401 if operation["security"] else 200),
         ]
         if "{hash}" in template:
@@ -150,7 +153,11 @@ def test_responses_match_the_openapi_description(cluster, results):
                 is_endless = template == "/v1/sectors/{sector}/results"
                 body = response.readline() if is_endless else response.read()
             schema = operation["responses"][str(expected_status)]["content"][media_type]["schema"]
-            value = json.loads(body) if media_type == "application/json" else body.decode("latin-1")
+            value = (
+                json.loads(body)
+                if media_type in ("application/json", "application/geo+json")
+                else body.decode("latin-1")
+            )
             jsonschema.validate(value, schema | {"components": document["components"]})
 
 

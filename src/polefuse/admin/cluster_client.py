@@ -32,6 +32,7 @@ from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.topology import Topology
 from polefuse.config.votes import Proposal, Vote
 from polefuse.errors import InputError
+from polefuse.maps.documents import compute_map_hash
 from polefuse.node_api.status import NodeStatus
 from polefuse.node_api.versions import describe_incompatibility
 from polefuse.replication.interface import Permit
@@ -46,6 +47,7 @@ _PUSH_GRACE_PERIOD_S: Final = 5.0
 # A copy may predate some rotations of the root key. More proofs would exceed a header's size limit.
 _MAX_PROOF_COUNT: Final = 100
 _BUNDLES_PATH: Final = "/v1/admin/bundles"
+_MAPS_PATH: Final = "/v1/admin/maps"
 _CONFIGURATION_PATH: Final = "/v1/admin/configuration"
 
 
@@ -241,6 +243,21 @@ class ClusterClient:
             if isinstance(answer, str):
                 return answer
         raise ClusterError(f"no node accepted the bundle: {[*answers.values()][:1]}")
+
+    def find_sector_map(self, nodes: Iterable[Node], map_hash: str) -> bytes | None:
+        """Return the content with map_hash if one of nodes holds it."""
+        for node in nodes:
+            body = self._send_request(node, f"{_MAPS_PATH}/{map_hash}", bytes, _DOCUMENT_TIMEOUT_S)
+            if isinstance(body, bytes) and compute_map_hash(body) == map_hash:
+                return body
+        return None
+
+    def push_sector_map(self, nodes: Sequence[Node], content: bytes) -> dict[Node, Failure]:
+        """Send content to nodes, and return those that did not confirm saving it."""
+        answers = self._request_all(
+            nodes, _MAPS_PATH, str, _DOCUMENT_TIMEOUT_S, content, lambda hashes: len(hashes) > 1
+        )
+        return {node: body for node, body in answers.items() if isinstance(body, Failure)}
 
     def request_votes(
         self,

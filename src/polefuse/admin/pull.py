@@ -14,6 +14,7 @@ from polefuse.admin.histories import (
     list_interrupted_sectors,
     remove_initial_markers,
 )
+from polefuse.admin.map_transfers import MapTransfers, list_absent_maps
 from polefuse.bundles.archives import read_bundle_archive
 from polefuse.config.revisions import has_abandoned
 from polefuse.errors import InputError
@@ -32,7 +33,7 @@ def report_as_applied() -> Iterator[None]:
 
 
 def save_directory(connection: SiteConnection) -> None:
-    """Write the configuration with its bundles, since the nodes' backups may predate them."""
+    """Write the configuration with its bundles and maps, since backups may predate them."""
     directory = connection.directory
     with connection.lock_directory():
         sectors = connection.site.sectors
@@ -45,6 +46,10 @@ def save_directory(connection: SiteConnection) -> None:
                 connection.report(
                     f"Neither this directory nor a running node has bundle {bundle_hash}"
                 )
+        if list_absent_maps(directory, site := connection.site):
+            nodes = connection.fetch_statuses()
+            for problem in MapTransfers(directory, connection.client, site, nodes).download_maps():
+                connection.report(problem)
         save_configuration(directory, connection.site, connection.access)
 
 

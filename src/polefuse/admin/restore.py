@@ -17,6 +17,7 @@ from polefuse.admin.cluster_client import ClusterClient, ClusterError
 from polefuse.admin.cluster_view import ClusterView
 from polefuse.admin.connection import SiteConnection
 from polefuse.admin.histories import DEFAULT_TIMEOUT_S, HistoryOperator, validate_histories
+from polefuse.admin.map_transfers import MapTransfers
 from polefuse.admin.progress import wait_for_sectors
 from polefuse.admin.pull import copy_abandoned_files, report_as_applied, save_directory
 from polefuse.admin.restore_credentials import (
@@ -122,6 +123,8 @@ class SiteRestore:
         self._report(f"The nodes are in {describe_generation(restored.site.generation)}")
         with self._tolerate_read_only_directory(is_required=bool(credentials)):
             self._save_directory()
+        transfers = MapTransfers(self._directory, connection.client, restored.site, self._statuses)
+        transfers.upload_saved_maps()
         self._resume_sectors()
         with contextlib.suppress(OSError):
             self._directory.pending_restore_path.unlink(missing_ok=True)

@@ -10,6 +10,7 @@ from polefuse.admin.cluster_view import ClusterView, check_move, list_pending_wo
 from polefuse.admin.connection import OvertakenError, SiteConnection
 from polefuse.admin.directory_updates import prepare_key_files
 from polefuse.admin.histories import HistoryOperator, list_interrupted_sectors
+from polefuse.admin.map_transfers import MapTransfers
 from polefuse.admin.progress import wait_for_sectors
 from polefuse.admin.pull import report_as_applied, save_directory
 from polefuse.admin.rebase import rebase_target
@@ -38,6 +39,11 @@ def change_site(
     if target.nodes == current.nodes or _omit_placement(target) != _omit_placement(current):
         connection.require_data_volume(connection.fetch_view())
     _validate_bundles(connection, target)
+    if target.map_hashes != current.map_hashes:
+        nodes = connection.fetch_statuses()
+        MapTransfers(connection.directory, connection.client, target, nodes).upload_new_maps(
+            current
+        )
     _require_stopped(connection, {*target.destroyed_node_ids} - {*current.destroyed_node_ids})
     prepare_key_files(connection.directory, current, target, connection.access)
     _reset_inherited_credentials(connection, target)

@@ -14,6 +14,7 @@ from polefuse.config.site_directory import get_bundle_path
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
+from polefuse.maps.documents import get_map_path, read_sector_map, save_sector_map
 from polefuse.replication.limits import MAX_UNSAVED_FRAMES
 from polefuse.server.configuration.files import CONFIGURATION_FILE_NAME
 from polefuse.server.configuration.node_assignment import (
@@ -183,6 +184,7 @@ def _back_up_directory(
     # A restored replica cannot start without these, so they precede its history.
     problems += _copy_bundles(source.path, output.path, assignment)
     if assignment:
+        problems += _copy_maps(source.path, output.path, assignment, timeout_s * is_running)
         replace_file(output.path / CONFIGURATION_FILE_NAME, assignment.content, SECRET_MODE)
     for job in jobs:
         job.update_backup()
@@ -193,6 +195,22 @@ def _back_up_directory(
             job.update_backup()
     problems += [f"{job.source_path} {job.problem}" for job in jobs if job.problem]
     return BackupSummary(len(jobs), sum(job.copied_bytes for job in jobs), problems)
+
+
+def _copy_maps(
+    source: Path, output: Path, assignment: NodeAssignment, timeout_s: float
+) -> Iterator[str]:
+    """Copy the maps in use, and yield a problem for each that the node lacks after timeout_s."""
+    deadline_s = time.monotonic() + timeout_s
+    for _, map_hash in assignment.site.map_hashes:
+        while read_sector_map(output, map_hash) is None:
+            if content := read_sector_map(source, map_hash):
+                save_sector_map(output, content)
+            elif time.monotonic() < deadline_s:
+                time.sleep(_POLL_INTERVAL_S)
+            else:
+                yield f"{get_map_path(source, map_hash)} is missing or damaged; restart the node"
+                break
 
 
 def _pack_site_bundle(site_bundle: str, bundle_hash: str) -> bytes | None:

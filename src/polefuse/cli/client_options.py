@@ -4,7 +4,7 @@ import asyncio
 import os
 import re
 import signal
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from datetime import datetime
 from http import HTTPStatus
 from pathlib import Path
@@ -61,7 +61,11 @@ def parse_frame(text: str) -> int:
 
 async def resolve_intersection(client: Client, name_or_id: str) -> int:
     """Return the ID of the one intersection that has name_or_id as its name or its ID."""
-    number = re.fullmatch(r"(?:id:)?([0-9]{1,18})", name_or_id)
+    return (await resolve_intersections(client, [name_or_id]))[0]
+
+
+async def resolve_intersections(client: Client, names_or_ids: Iterable[str]) -> list[int]:
+    """Like resolve_intersection, with one request for all of names_or_ids."""
     try:
         sectors = (await client.get_topology()).sectors
         names = {item.id: item.name for sector in sectors for item in sector.intersections}
@@ -69,11 +73,16 @@ async def resolve_intersection(client: Client, name_or_id: str) -> int:
         if error.http_status != HTTPStatus.FORBIDDEN:
             raise
         names = dict(error.intersection_names)
-    # A removed intersection is not listed, and its results stay readable by ID.
-    if number and name_or_id not in names.values():
-        return int(number[1])
-    intersections = (Intersection(key, name, 0.0, 0.0, ()) for key, name in names.items())
-    return find_by_name_or_id("intersection", intersections, name_or_id).id
+    intersections = [Intersection(key, name, 0.0, 0.0, ()) for key, name in names.items()]
+
+    def find_id(name_or_id: str) -> int:
+        number = re.fullmatch(r"(?:id:)?([0-9]{1,18})", name_or_id)
+        # A removed intersection is not listed, and its results stay readable by ID.
+        if number and name_or_id not in names.values():
+            return int(number[1])
+        return find_by_name_or_id("intersection", intersections, name_or_id).id
+
+    return list(map(find_id, names_or_ids))
 
 
 def _cancel_on_sigterm() -> None:

@@ -28,6 +28,7 @@ COMMAND_SUMMARIES = {
     "trace": "Explain why recent frames were slow or abstained.",
     "keys": "Add, revoke and rotate pole keys, API tokens and certificates.",
     "site": "Change the nodes, poles, budgets and model of a running site.",
+    "map": "Set and get the map of approaches, stop lines and detector zones.",
     "backup": "Copy the data directory of a running or stopped node.",
     "import-volume": "Add a late volume's results for the frames that read as lost.",
     "fit": "Fit a model bundle to a recording, or to tokens and labels.",

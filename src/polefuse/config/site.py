@@ -46,6 +46,7 @@ Port = Annotated[int, Meta(ge=1, le=MAX_PORT)]
 PhaseMs = Annotated[int, Meta(ge=0, lt=100)]
 HelloPeriod = Annotated[int, Meta(gt=0, le=MAX_HELLO_PERIOD, multiple_of=HELLO_PERIOD_STEP)]
 BundleHash = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
+MapHash = BundleHash
 Generation = Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")]
 Routing = Literal["pair", "spread", "owner"]
 
@@ -239,6 +240,8 @@ class Site(Record, frozen=True):
     format_version: Literal[1] = 1
     # Random, and replaced by each restore. It is empty until the first one.
     generation: Generation = ""
+    # Pairs of a sector ID and the hash of that sector's map; see polefuse.maps.documents.
+    map_hashes: tuple[tuple[Id, MapHash], ...] = ()
 
     @property
     def first_frame(self) -> int:
@@ -333,6 +336,9 @@ def validate_site(site: Site) -> None:
         "intersection id", (key for sector in site.sectors for key in sector.used_intersection_ids)
     )
     _require_unique("pole id", (key for sector in site.sectors for key in sector.used_pole_ids))
+    _require_unique("map_hashes: sector", (sector for sector, _ in site.map_hashes))
+    if unknown_ids := dict(site.map_hashes).keys() - {sector.id for sector in site.sectors}:
+        raise InputError(f"map_hashes names unknown sector {min(unknown_ids)}")
     for node in site.nodes:
         _validate_host(node)
     validate_zones(site.nodes)

@@ -3,6 +3,7 @@
 site.toml, access.json, ca.pem    no secrets; every node needs them
 nodes/NAME/                       secrets of that node
 bundles/HASH.zip                  models from `polefuse site set-bundle`, for the poles
+maps/HASH.json                    the map of one sector, from `polefuse map set`
 poles/ID.toml                     secret of that pole
 subscriber.token                  for subscribers, with ca.pem
 admin/                            secrets that stay with the administrator

@@ -40,12 +40,14 @@ zone_links = [{zone_links}]
 removed_node_ids = {removed_node_ids}
 # Those of them that were removed with --destroyed.
 destroyed_node_ids = {destroyed_node_ids}
+{map_hashes}\
 
 # Nodes. Worker w serves the HTTP API on TCP port + w and other nodes on TCP port + workers + w.
 # The poles of sector s send to UDP port + s. Use one worker per core.
 # If the nodes have a zone, such as zone = "east", a sector's replicas are in three different ones.
 """
 _GENERATION_LINES = '# `polefuse site restore` sets this key.\ngeneration = "{}"\n'
+_MAP_LINES = "# By sector ID, the file in maps/ from `polefuse map set`.\nmap_hashes = [\n{}]\n"
 _SECTORS_COMMENT = """
 # Sectors. The poles of a sector share one uplink.
 #   budget_mbit_s  uplink budget, including IP and UDP headers
@@ -85,12 +87,14 @@ def parse_header(text: str) -> SiteHeader:
 
 def format_site(site: Site) -> str:
     """Return site as commented TOML."""
+    map_lines = "".join(f'  [{sector}, "{map_hash}"],\n' for sector, map_hash in site.map_hashes)
     header = _HEADER.format(
         site=site,
         id=quote_toml_string(site.id),
         name=quote_toml_string(site.name),
         lineage=_format_strings(site.lineage),
         generation=_GENERATION_LINES.format(site.generation) if site.generation else "",
+        map_hashes=_MAP_LINES.format(map_lines) if map_lines else "",
         created_at=site.created_at.isoformat(),
         bundle=quote_toml_string(site.bundle),
         removed_node_ids=list(site.removed_node_ids),

@@ -9,8 +9,15 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from polefuse.node_api.versions import VERSION_HEADERS
-from polefuse.server.api.authorization import PEER_ROLE, SECTOR_STREAM_PATH, SITE_PATH, Authorizer
+from polefuse.server.api.authorization import (
+    MAP_PATH,
+    PEER_ROLE,
+    SECTOR_STREAM_PATH,
+    SITE_PATH,
+    Authorizer,
+)
 from polefuse.server.api.bundle_endpoints import BundleEndpoints
+from polefuse.server.api.map_endpoints import MapEndpoints
 from polefuse.server.api.node_endpoints import NodeEndpoints
 from polefuse.server.api.responses import ApiError, UnknownIdError
 from polefuse.server.api.results import ResultEndpoints
@@ -21,8 +28,8 @@ from polefuse.server.dashboard.endpoints import DashboardEndpoints
 _MAX_REQUEST_BYTES: Final = 64 << 20
 # Any origin is safe: the credential is a bearer token, which a browser never attaches by itself.
 _PREFLIGHT_HEADERS: Final = {
-    "Access-Control-Allow-Headers": "Authorization, Last-Event-ID, If-None-Match",
-    "Access-Control-Allow-Methods": "GET",
+    "Access-Control-Allow-Headers": "Authorization, Last-Event-ID, If-None-Match, If-Match",
+    "Access-Control-Allow-Methods": "GET, PUT",
     "Access-Control-Max-Age": "7200",
 }
 
@@ -72,6 +79,7 @@ def build_application(
     bundles: BundleEndpoints,
     throttle: BackgroundThrottle,
     is_site_current: SiteCheck | None = None,
+    maps: MapEndpoints | None = None,
 ) -> web.Application:
     """Return the HTTP API of one worker."""
 
@@ -102,6 +110,14 @@ def build_application(
         "/v1/status": node.get_status,
         "/metrics": node.get_metrics,
     }
+    if maps:
+        map_path = "/v1/intersections/{intersection}/map"
+        read_handlers |= {map_path: maps.get_intersection_map, MAP_PATH: maps.get_site_map}
+        router.add_put(map_path, require_role({"admin"}, maps.put_intersection_map))
+        router.add_put("/v1/admin/maps", require_role({"admin"}, maps.put_sector_map))
+        router.add_route(
+            "GET", "/v1/admin/maps/{hash}", require_role({"admin", PEER_ROLE}, maps.get_sector_map)
+        )
     for path, handler in read_handlers.items():
         # A node asks its peers what has expired of the replicas that have left it.
         peer_roles = {PEER_ROLE} if path == "/v1/status" else set()

@@ -21,9 +21,11 @@ from polefuse.server.api.responses import ApiError
 PEER_ROLE: Final = "peer"
 # The intersection IDs to which the request's token is limited; empty if it is not.
 SCOPE_KEY: Final = web.RequestKey[set[str]]("scope")
-# The handlers of these routes call require_scope themselves.
+# The handlers of these routes apply the scope themselves.
 SECTOR_STREAM_PATH: Final = "/v1/sectors/{sector}/results"
 SITE_PATH: Final = "/v1/site"
+MAP_PATH: Final = "/v1/map"
+_SCOPED_PATHS: Final = (SECTOR_STREAM_PATH, SITE_PATH, MAP_PATH)
 _INVALID_TOKEN_MESSAGE: Final = "missing, invalid or expired bearer token"
 
 
@@ -135,7 +137,7 @@ class Authorizer:
             if role not in roles:
                 raise ApiError(HTTPStatus.FORBIDDEN, f"a {role} token may not use this endpoint")
             scope, resource = self._scopes.get(digest, set()), request.match_info.route.resource
-            if resource is not None and resource.canonical in (SECTOR_STREAM_PATH, SITE_PATH):
+            if resource is not None and resource.canonical in _SCOPED_PATHS:
                 request[SCOPE_KEY] = scope
             else:
                 require_scope(scope, [request.match_info.get("intersection")])

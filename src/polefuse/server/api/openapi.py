@@ -8,6 +8,8 @@ import msgspec
 from polefuse.config.configuration import RestoreRequest, SectorEpoch, SharedConfiguration
 from polefuse.config.topology import CentrePeriod, ReplicaUrl, SectorRoute, SiteTime, Topology
 from polefuse.config.votes import Proposal, Vote
+from polefuse.maps.documents import IntersectionDocument, SectorMap
+from polefuse.node_api.map_requests import SavedMap
 from polefuse.node_api.status import NodeStatus
 from polefuse.replication.interface import Permit
 from polefuse.results.row_records import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
@@ -56,7 +58,7 @@ _PARAMETERS: Final = {
     for parameter in (
         _describe_parameter("intersection", "path", "Intersection ID."),
         _describe_parameter("sector", "path", "Sector ID."),
-        _describe_parameter("hash", "path", "A bundle's hash.", kind="string"),
+        _describe_parameter("hash", "path", "A bundle's or a map's hash.", kind="string"),
         _describe_parameter("frame", "path", "Unix time in units of 100 ms."),
         _describe_parameter("first_frame", "query", "First frame of the range."),
         _describe_parameter("last_frame", "query", "Last frame of the range, inclusive."),
@@ -74,6 +76,9 @@ _PARAMETERS: Final = {
             "Last-Event-ID", "header", "Replay every frame after this one.", required=False
         ),
         _describe_parameter(
+            "If-Match", "header", "The ETag of the map to replace.", required=False, kind="string"
+        ),
+        _describe_parameter(
             "If-None-Match", "header", "A previous ETag.", required=False, kind="string"
         ),
     )
@@ -87,6 +92,7 @@ _STATUS_DESCRIPTIONS: Final = {
     404: "Unknown intersection or sector, or a frame in the future or before the start of service.",
     409: "The configuration is invalid or conflicts with the one in use.",
     410: "The frame is older than the retention period, or was lost in a rollback.",
+    412: "The map has changed since it had the ETag given in If-Match.",
     421: "This address does not serve the sector; the body lists those that do.",
     503: "This replica cannot tell yet, or is not ready. Retry, or ask another replica.",
     507: "The node could not save the configuration.",
@@ -191,6 +197,32 @@ _OPERATIONS: Final = (
         ("intersection",),
     ),
     _Operation(
+        "getIntersectionMap",
+        "/v1/intersections/{intersection}/map",
+        "An intersection's map, with its centre.",
+        IntersectionDocument,
+        (400, 401, 403, 404, 421, 503),
+        ("intersection",),
+        "application/geo+json",
+    ),
+    _Operation(
+        "putIntersectionMap",
+        "/v1/intersections/{intersection}/map",
+        "Replace an intersection's map with a GeoJSON FeatureCollection. Needs an admin token.",
+        SavedMap,
+        (400, 401, 403, 404, 412, 503),
+        ("intersection", "If-Match"),
+        request_type=dict,
+    ),
+    _Operation(
+        "getMap",
+        "/v1/map",
+        "A GeoJSON FeatureCollection with the maps of all intersections that the token may read.",
+        dict,
+        (401, 503),
+        media_type="application/geo+json",
+    ),
+    _Operation(
         "getSite", "/v1/site", "The site's topology.", Topology, (304, 401), ("If-None-Match",)
     ),
     _Operation("getStatus", "/v1/status", "The status of this node.", NodeStatus, (401,)),
@@ -256,6 +288,22 @@ _OPERATIONS: Final = (
         (401, 403, 404),
         ("hash",),
         "application/zip",
+    ),
+    _Operation(
+        "getSectorMap",
+        "/v1/admin/maps/{hash}",
+        "The stored file of a sector's map. Needs an admin token.",
+        SectorMap,
+        (401, 403, 404),
+        ("hash",),
+    ),
+    _Operation(
+        "putSectorMap",
+        "/v1/admin/maps",
+        "Save such a file, and answer with its hash. Needs an admin token.",
+        str,
+        (400, 401, 403, 507),
+        request_type=SectorMap,
     ),
     _Operation("getMetrics", "/metrics", "Prometheus metrics.", str, (401,), (), "text/plain"),
     _Operation("getHealth", "/healthz", "Whether this worker runs.", Health),

@@ -69,7 +69,7 @@ class ConfigurationFiles:
 
     Attributes:
         host_problem: Why the last save_state could not write to host_directory, or "".
-        host_bundle_directory: The directory for the bundles that the host's copy needs.
+        host_bundle_directory: The directory for the bundles and maps that the host's copy needs.
     """
 
     def __init__(self, directory: Path, node: int, site: Site, host_directory: Path) -> None:

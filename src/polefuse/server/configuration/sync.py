@@ -225,7 +225,11 @@ class ConfigurationSynchronizer:
 
     async def fetch_status(self, node: Node) -> bytes:
         """Return the JSON of node's status, or no bytes if it is unavailable."""
-        status, content = await self._fetch_document(node, "/v1/status", {})
+        return await self.fetch_body(node, "/v1/status")
+
+    async def fetch_body(self, node: Node, path: str) -> bytes:
+        """Return node's answer for path, or no bytes if it is unavailable."""
+        status, content = await self._fetch_document(node, path, {})
         return content if status == HTTPStatus.OK else b""
 
     def _list_peers(self) -> list[Node]:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from polefuse.bundles.store import BundleStore
 from polefuse.config.site import Node
+from polefuse.server.configuration.maps import MapFiles
 from polefuse.server.disk.data_directory import DataDirectory
 from polefuse.server.network.credentials import InstalledCredentials
 from polefuse.server.runtime.environment import NodeEnvironment
@@ -26,6 +27,7 @@ class NodeContext:
     data_directory: DataDirectory
     installed_credentials: InstalledCredentials
     bundles: BundleStore
+    maps: MapFiles
     environment: NodeEnvironment
     status: StatusExchange
     # The access revision that peers are known to use, in memory that all workers share.

@@ -32,6 +32,7 @@ from polefuse.config.votes import Proposal, Vote
 from polefuse.errors import InputError
 from polefuse.logs import configure_logging, log_error, log_info
 from polefuse.native.calls import cache_result_types
+from polefuse.server.configuration.maps import MapFiles
 from polefuse.server.configuration.saver import BackgroundSaver
 from polefuse.server.configuration.store import ConfigurationStore
 from polefuse.server.disk.data_directory import DataDirectory
@@ -350,6 +351,7 @@ def run_node(
         data_directory=locked_directory,
         installed_credentials=installed_credentials,
         bundles=bundles,
+        maps=MapFiles(data_directory, store.files.host_bundle_directory, site_directory),
         environment=environment or NodeEnvironment(),
         status=StatusExchange(local_node, bundles.site_bundle.hash, data_directory),
     )

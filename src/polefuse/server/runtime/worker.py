@@ -30,10 +30,12 @@ from polefuse.server.api.application import build_application
 from polefuse.server.api.authorization import Authorizer
 from polefuse.server.api.bundle_endpoints import BundleEndpoints
 from polefuse.server.api.listener import serve_application
+from polefuse.server.api.map_endpoints import MapEndpoints
 from polefuse.server.api.node_endpoints import NodeEndpoints
 from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.configuration.gossip import GOSSIP_SECTOR, ConfigurationGossip
+from polefuse.server.configuration.maps import MapSynchronizer
 from polefuse.server.configuration.sync import ConfigurationSynchronizer
 from polefuse.server.disk.departed_replicas import DepartedReplicas
 from polefuse.server.disk.generations import claim_sector_directory
@@ -137,6 +139,12 @@ class _Worker:
         await self._synchronizer.poll_nodes()
         self._outdated_check_count = _MAX_OUTDATED_CHECKS
         self._check_access_revision()
+        maps = MapSynchronizer(
+            self._context.maps,
+            lambda: self._node.configuration,
+            self._synchronizer.fetch_body,
+            node.id,
+        )
         application = build_application(
             self._authorizer,
             self._node,
@@ -144,6 +152,7 @@ class _Worker:
             BundleEndpoints(self._context.bundles),
             self._throttle,
             self._synchronizer.is_site_current,
+            MapEndpoints(maps, lambda: self._node.configuration, self._throttle),
         )
         tasks = [
             self._maintain_sectors(),
@@ -160,6 +169,7 @@ class _Worker:
             )
             tasks += [self._synchronizer.poll_forever(), self._identities.save_forever()]
             tasks += [departed.expire_forever(), self._synchronizer.recover_vote()]
+            tasks.append(maps.copy_forever(self._throttle))
         gc.freeze()
         # A full collection waits for a quarter as many new objects as the previous one counted.
         gc.collect()

@@ -1,0 +1,94 @@
+"""Changes of a running site's map."""
+
+from collections.abc import Callable, Mapping
+from typing import Final
+
+from msgspec.structs import replace
+
+from polefuse.admin.cluster_client import ClusterError
+from polefuse.admin.connection import OvertakenError, SiteConnection
+from polefuse.admin.map_transfers import MapTransfers
+from polefuse.config.configuration import Configuration
+from polefuse.config.revisions import seal_revision
+from polefuse.config.site import Site
+from polefuse.errors import InputError
+from polefuse.maps.documents import (
+    NO_FEATURES,
+    compute_map_hash,
+    decode_sector_map,
+    encode_sector_map,
+)
+
+_MAX_ATTEMPT_COUNT: Final = 5
+
+
+class StaleMapError(InputError):
+    """An intersection's map has changed since the caller read it."""
+
+
+def change_map(
+    connection: SiteConnection,
+    arrays: Mapping[int, bytes],
+    *,
+    replaces_all: bool = False,
+    expected_tag: str | None = None,
+    save_content: Callable[[bytes], None] = lambda _: None,
+) -> None:
+    """Replace the features of some intersections in one revision. arrays is by their IDs.
+
+    With replaces_all, the other intersections lose theirs. With expected_tag, the replaced features
+    must have that tag. save_content gets each new file before the revision is proposed.
+    """
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        view, site = connection.fetch_view(), connection.site
+        connection.require_data_volume(view)
+        connection.require_quorum(view)
+        transfers = MapTransfers(connection.directory, connection.client, site, view.statuses)
+        hashes = {} if replaces_all else dict(site.map_hashes)
+        for sector, replaced in _group_by_sector(site, arrays).items():
+            previous = _load_arrays(transfers, sector, hashes.pop(sector, None))
+            for key in replaced if expected_tag else ():
+                if compute_map_hash(previous.get(key, NO_FEATURES)) != expected_tag:
+                    raise StaleMapError(
+                        f"the map of intersection {key} has changed since it was read, so nothing "
+                        "was changed; read it again"
+                    )
+            merged = {
+                key: item for key, item in (previous | replaced).items() if item != NO_FEATURES
+            }
+            if merged:
+                hashes[sector] = compute_map_hash(content := encode_sector_map(merged))
+                save_content(content)
+                transfers.upload_content(sector, content)
+        target = replace(site, map_hashes=tuple(sorted(hashes.items())))
+        if target == site:  # A round must still rule out a later revision.
+            if not connection.settle_interrupted_change(is_required=True):
+                return
+            continue
+        try:
+            successor = Configuration(seal_revision(target, site), connection.access)
+            connection.commit_configuration(successor, view)
+        except OvertakenError as error:
+            connection.adopt_configuration(error.decided)
+        else:
+            return
+    raise ClusterError("other changes of the site kept coming first; nothing was changed")
+
+
+def _group_by_sector(site: Site, arrays: Mapping[int, bytes]) -> dict[int, dict[int, bytes]]:
+    groups = {
+        sector.id: {key: arrays[key] for key in sector.used_intersection_ids if key in arrays}
+        for sector in site.sectors
+    }
+    return {sector: group for sector, group in groups.items() if group}
+
+
+def _load_arrays(transfers: MapTransfers, sector: int, map_hash: str | None) -> dict[int, bytes]:
+    if map_hash is None:
+        return {}
+    if (content := transfers.find_content(sector, map_hash)) is None:
+        raise ClusterError(
+            f"no running node has the map of sector {sector}, so nothing was changed; start the "
+            "other nodes or, if it is lost, run `polefuse map set --replace-all`"
+        )
+    return decode_sector_map(content)

@@ -1,0 +1,140 @@
+"""polefuse map"""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from polefuse.admin.connection import SiteConnection
+from polefuse.admin.map_changes import change_map
+from polefuse.admin.map_transfers import MapTransfers
+from polefuse.admin.pull import report_as_applied, save_directory
+from polefuse.cli import admin_options, client_options
+from polefuse.cli.admin_options import edit_running_site, report_progress, require_confirmation
+from polefuse.client import Client
+from polefuse.client.maps import fetch_intersection_document, fetch_site_map
+from polefuse.config.files import read_file, replace_file
+from polefuse.config.site import Site
+from polefuse.config.site_directory import SiteDirectory
+from polefuse.errors import InputError
+from polefuse.maps import documents
+from polefuse.maps.geojson import MapReader
+
+command = typer.Typer(no_args_is_help=True)
+
+PathsArgument = Annotated[
+    list[Path], typer.Argument(metavar="FILE...", help="GeoJSON files, such as one per layer.")
+]
+IntersectionOption = Annotated[
+    str | None,
+    typer.Option("--intersection", help="ID or name of the intersection of all features."),
+]
+OutputOption = Annotated[
+    Path | None, typer.Option("--output", help="A new file.", show_default="standard output")
+]
+
+
+def _read_files(site: Site, paths: list[Path], intersection: str | None) -> dict[int, bytes]:
+    only_intersection = None if intersection is None else site.get_intersection(intersection)
+    reader = MapReader(site.iterate_intersections(), only_intersection)
+    for path in paths:
+        reader.add_text(str(path), read_file(path, str))
+    change = reader.build_change()
+    if keys := sorted(change.unused_keys):
+        report_progress(f"These properties are kept, but have no effect: {', '.join(keys):.500}")
+    return change.arrays
+
+
+def _save_map(connection: SiteConnection, arrays: dict[int, bytes], replaces_all: bool) -> None:
+    transfers = MapTransfers(connection.directory, connection.client, connection.site, [])
+    change_map(connection, arrays, replaces_all=replaces_all, save_content=transfers.save_content)
+    with report_as_applied():
+        save_directory(connection)
+
+
+def _require_new_file(path: Path | None) -> None:
+    if path and path.exists():
+        raise InputError(f"--output {path} already exists")
+
+
+def _write_output(path: Path | None, content: bytes) -> None:
+    if path is None:
+        sys.stdout.buffer.write(content)
+        return
+    try:
+        replace_file(path, content)
+    except OSError as error:
+        raise InputError(f"--output {path}: {error.strerror}") from None
+
+
+def _format_collection(features: list[documents.Feature]) -> bytes:
+    array = documents.encode_features(features)
+    return documents.COLLECTION_PREFIX + array[1:-1] + documents.COLLECTION_SUFFIX
+
+
+@command.command("set")
+def set_map(
+    paths: PathsArgument,
+    intersection: IntersectionOption = None,
+    replaces_all: Annotated[
+        bool, typer.Option("--replace-all", help="Delete the maps of all other intersections.")
+    ] = False,
+    site: admin_options.SiteOption = Path(),
+) -> None:
+    """Replace the maps of the intersections that the files have features for."""
+    with edit_running_site(site) as connection:
+        arrays = _read_files(connection.site, paths, intersection)
+        if not (arrays or replaces_all):
+            raise InputError("the files have no features; `polefuse map clear` deletes a map")
+        _save_map(connection, arrays, replaces_all)
+        report_progress(f"Saved the map of {len(arrays)} intersection(s).")
+
+
+@command.command("check")
+def check_map(
+    paths: PathsArgument,
+    intersection: IntersectionOption = None,
+    site: admin_options.SiteOption = Path(),
+) -> None:
+    """Validate files against site.toml. This needs no running node, and changes nothing."""
+    arrays = _read_files(SiteDirectory(site).load_site(), paths, intersection)
+    report_progress(f"The map of {len(arrays)} intersection(s) is valid.")
+
+
+@command.command("clear")
+def clear_map(
+    intersections: Annotated[list[str], typer.Argument(help="IDs or names of intersections.")],
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
+    site: admin_options.SiteOption = Path(),
+) -> None:
+    """Delete all features of some intersections."""
+    with edit_running_site(site) as connection:
+        ids = [connection.site.get_intersection(item).id for item in intersections]
+        require_confirmation(f"This deletes the map of intersections {ids}", is_confirmed)
+        _save_map(connection, dict.fromkeys(ids, documents.NO_FEATURES), replaces_all=False)
+
+
+@command.command("get")
+def get_map(
+    intersections: Annotated[
+        list[str] | None, typer.Argument(help="IDs or names of intersections.", show_default="all")
+    ] = None,
+    output_path: OutputOption = None,
+    site_directory: client_options.SiteOption = Path(),
+    urls: client_options.UrlsOption = None,
+    token_file: client_options.TokenFileOption = None,
+) -> None:
+    """Write the map as GeoJSON."""
+
+    async def fetch_content(client: Client) -> bytes:
+        if not intersections:
+            return await fetch_site_map(client.connection)
+        features = []
+        for key in dict.fromkeys(await client_options.resolve_intersections(client, intersections)):
+            features += (await fetch_intersection_document(client.connection, key)).features
+        return _format_collection(features)
+
+    _require_new_file(output_path)
+    content = client_options.run_with_client(site_directory, urls, token_file, fetch_content)
+    _write_output(output_path, content)

@@ -1,0 +1,36 @@
+"""What a worker exchanges with the process that saves a map for it."""
+
+from http import HTTPStatus
+from typing import Final
+
+import msgspec
+
+from polefuse.config.site_file import SiteHeader
+
+# Reads a MapRequest from standard input, and writes a MapReply to standard output.
+MAP_REQUEST_MODULE: Final = "polefuse.admin.map_request"
+
+
+class MapRequest(msgspec.Struct, frozen=True):
+    """Replaces the features of intersection with those of the GeoJSON text."""
+
+    header: SiteHeader
+    authorities_pem: str
+    token: str
+    intersection: int
+    text: str
+    expected_tag: str | None
+
+
+class SavedMap(msgspec.Struct, frozen=True):
+    """The revision that has the saved features, and their tag."""
+
+    site_revision: int
+    tag: str
+    unused_properties: list[str]
+
+
+class MapReply(msgspec.Struct, frozen=True):
+    status: HTTPStatus = HTTPStatus.OK
+    error: str = ""
+    saved: SavedMap | None = None

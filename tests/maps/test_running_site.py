@@ -1,0 +1,126 @@
+"""The map on real nodes: commands, the API, a node that was down, and a restore."""
+
+import json
+import shutil
+
+import pytest
+
+from polefuse.maps.documents import get_map_path
+from tests.support.maps import build_south_approach, format_collection
+from tests.support.process_cluster import Cluster, wait_until
+from tests.support.sites import build_intersection
+
+pytestmark = pytest.mark.processes
+
+
+def format_map(names):
+    """Return a map with an approach for each of names, which is by intersection ID."""
+    approaches = (build_south_approach(build_intersection(key), name=names[key]) for key in names)
+    return format_collection([feature for features in approaches for feature in features])
+
+
+def set_map(cluster, names, *options, expected_status=0):
+    (path := cluster.path / "map.geojson").write_text(format_map(names), encoding="utf-8-sig")
+    return cluster.run_command("map", "set", path, *options, expected_status=expected_status)
+
+
+def parse_names(content):
+    properties = [feature["properties"] for feature in json.loads(content)["features"]]
+    return {item["intersection"]: item["name"] for item in properties if "name" in item}
+
+
+def get_names(cluster, *arguments):
+    return parse_names(cluster.run_command("map", "get", *arguments).stdout)
+
+
+def put_map(cluster, key, text, role="admin", **headers):
+    headers["Authorization"] = f"Bearer {cluster.directory.load_token(role)}"
+    url, path = cluster.site.nodes[0].get_api_url(), f"/v1/intersections/{key}/map"
+    status, body = cluster.fetch(url, path, headers, "PUT", text.encode())
+    return status, json.loads(body)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("map"), 2, 1) as cluster:
+        yield cluster
+
+
+def test_commands_replace_only_the_intersections_of_the_file(cluster):
+    set_map(cluster, {0: "a", 1: "b", 2: "=Straße"}, "--replace-all")
+    set_map(cluster, {1: "c"})
+    revision = cluster.site.revision
+    set_map(cluster, {1: "c"})
+    assert "feature 1" in set_map(cluster, {0: "x" * 201, 1: "d"}, expected_status=2).stderr
+    assert cluster.site.revision == revision
+    assert get_names(cluster) == {0: "a", 1: "c", 2: "=Straße"}
+    assert get_names(cluster, "Crossing 1") == {1: "c"}
+    cluster.run_command("map", "clear", "Crossing 0", "--yes")
+    assert get_names(cluster) == {1: "c", 2: "=Straße"}
+    set_map(cluster, {}, "--replace-all")
+    assert get_names(cluster) == {} and not cluster.site.map_hashes
+
+
+def test_saving_needs_an_admin_token_a_valid_map_and_the_current_tag(cluster):
+    set_map(cluster, {0: "a", 1: "b"}, "--replace-all")
+    document = json.loads(cluster.fetch(cluster.get_urls()[1], "/v1/intersections/0/map")[1])
+    assert document["polefuse"]["latitude"] == build_intersection(0).latitude
+    condition, text = {"If-Match": f'"{document["polefuse"]["tag"]}"'}, format_map({0: "c"})
+    assert put_map(cluster, 0, text, "subscriber")[0] == 403
+    status, body = put_map(cluster, 1, text)
+    assert status == 400 and "belongs to intersection 0" in body["error"]
+    status, body = put_map(cluster, 0, text, **condition)
+    assert (status, body["site_revision"]) == (200, cluster.site.revision + 1)
+    assert put_map(cluster, 0, format_map({0: "d"}), **condition)[0] == 412
+    assert get_names(cluster) == {0: "c", 1: "b"}
+    cluster.run_command("site", "pull")
+    assert get_map_path(cluster.directory.path, cluster.site.map_hashes[0][1]).exists()
+
+
+def test_limited_token_reads_only_its_intersections(cluster):
+    set_map(cluster, {0: "a", 1: "b", 2: "c"})
+    token = cluster.run_command("keys", "add-token", "one", "--intersection", "1").stdout.strip()
+    headers, url = {"Authorization": f"Bearer {token}"}, cluster.get_urls()[0]
+    assert parse_names(cluster.fetch(url, "/v1/map", headers)[1]) == {1: "b"}
+    assert cluster.fetch(url, "/v1/intersections/1/map", headers)[0] == 200
+    assert cluster.fetch(url, "/v1/intersections/0/map", headers)[0] == 403
+    assert cluster.fetch(url, f"/v1/admin/maps/{cluster.site.map_hashes[0][1]}", headers)[0] == 403
+
+
+def test_node_fetches_a_missed_map_and_replaces_a_damaged_one(cluster):
+    cluster.kill_node("n2")
+    set_map(cluster, {3: "missed"}, "--replace-all")
+    cluster.start_node("n2")
+    path = get_map_path(cluster.path / "n2", cluster.site.map_hashes[0][1])
+    shutil.rmtree(cluster.directory.path / "maps")
+    wait_until(path.exists)
+    cluster.wait_until_ready()
+    path.write_bytes(path.read_bytes().replace(b"missed", b"broken"))
+    url = cluster.site.get_node("n2").get_api_url()
+    assert parse_names(cluster.fetch_saved(url, "/v1/map")) == {3: "missed"}
+
+
+@pytest.mark.parametrize("is_changed_later", [False, True])
+def test_restore_has_the_map_of_the_backups_or_of_a_later_site_directory(
+    tmp_path, monkeypatch, is_changed_later
+):
+    monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "hosts"))
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        assert put_map(cluster, 0, format_map({0: "saved"}))[0] == 200
+        for name in (names := list(cluster.processes)):
+            options = "--data", tmp_path / name, "--output", tmp_path / f"{name}.backup"
+            cluster.run_command("backup", *options)
+        if is_changed_later:
+            set_map(cluster, {0: "later"})
+        for name in names:
+            cluster.kill_node(name)
+            (tmp_path / name).rename(tmp_path / f"{name}.lost")
+            (tmp_path / f"{name}.backup").rename(tmp_path / name)
+        shutil.rmtree(tmp_path / "hosts")
+        for name in names:
+            cluster.start_node(name)
+        cluster.wait_until_ready("/healthz")
+        cluster.run_command("site", "restore", "--yes", "--keep-credentials")
+        assert get_names(cluster) == {0: "later" if is_changed_later else "saved"}
