@@ -29,11 +29,11 @@ from polefuse.sector.proposer import FrameProposer
 from polefuse.sector.replica import SectorReplica
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
+from polefuse.simulation.recording.inspector import WireInspector
 from polefuse.simulation.scenario_file import load_scenario
 from polefuse.simulation.virtual.contexts import build_virtual_contexts
 from polefuse.simulation.virtual.sector_simulation import SectorSimulation
 from polefuse.simulation.world.sector_world import SectorWorld
-from polefuse.wire.inspector import WireInspector
 
 # A stage's time excludes the stages that it calls.
 STAGES = {

@@ -36,8 +36,9 @@ from polefuse.pole.images import take_view
 from polefuse.pole.selection import Selection, TokenSelector
 from polefuse.pole.views import ViewMonitor
 from polefuse.sector.grant_ledger import list_cohort_rows
-from polefuse.simulation.radio.channel import DOWNLINK, ChannelState
+from polefuse.simulation.radio.channel import ChannelState
 from polefuse.simulation.radio.link import SectorRadio
+from polefuse.simulation.radio.slots import DOWNLINK
 from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
 from polefuse.wire.grant import Grant
 from polefuse.wire.plan import Plan, allocate_plan
@@ -229,8 +230,7 @@ class Replay:
         """Return the uploads by pole, and their delivered datagrams in order of arrival."""
         capture_ns, is_grant_lost = frame * FRAME_PERIOD_NS, np.ones(len(self.selectors), np.bool_)
         for offset_ns in GRANT_OFFSETS_NS:
-            self.downlink.advance_to(capture_ns + offset_ns)
-            is_grant_lost &= self.downlink.is_lost[DOWNLINK]
+            is_grant_lost &= self.downlink.get_loss_flags(capture_ns + offset_ns, DOWNLINK)
         uploads, sent, delivered = {}, [], []
         for pole in np.flatnonzero((plan.byte_limits > 0) & ~is_grant_lost).tolist():
             grant = get_grant(plan, pole)

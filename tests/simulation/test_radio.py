@@ -1,11 +1,14 @@
+import numba
 import numpy as np
 import pytest
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.errors import InputError
-from polefuse.simulation.radio.channel import SLOT_NS, UPLINK, ChannelState
+from polefuse.simulation.radio.channel import ChannelState
+from polefuse.simulation.radio.datagrams import LOST_NS, pack_datagrams
 from polefuse.simulation.radio.delay_trace import load_delay_trace
 from polefuse.simulation.radio.link import SectorRadio
+from polefuse.simulation.radio.slots import SLOT_NS, UPLINK, draw_delay_ns, find_slot
 from polefuse.simulation.scenario import WARM_UP_NS
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.grid import build_sector_layout
@@ -19,14 +22,19 @@ def create_radio(document, start_ns=START_NS):
     return SectorRadio(scenario, build_sector_layout(scenario, 0), start_ns)
 
 
+@numba.njit
+def draw_delays_ns(channels, offset_ns):
+    slot = find_slot(channels, offset_ns)
+    return [draw_delay_ns(channels, slot, UPLINK, row) for row in range(20)]
+
+
 def sample_channels(document, slot_count):
     """Return the uplink's loss flags and delays in milliseconds, both indexed [slot, pole]."""
-    channels = ChannelState(parse_scenario(document), 0, np.arange(20))
+    state = ChannelState(parse_scenario(document), 0, np.arange(20))
     losses, delays_ns = [], []
     for slot in range(slot_count):
-        channels.advance_to(slot * SLOT_NS)
-        losses.append(channels.is_lost[UPLINK])
-        delays_ns.append([channels.draw_delay_ns(UPLINK, pole) for pole in range(20)])
+        losses.append(state.get_loss_flags(slot * SLOT_NS, UPLINK))
+        delays_ns.append(draw_delays_ns(state.advance_to(slot * SLOT_NS), slot * SLOT_NS))
     return np.array(losses), np.array(delays_ns) / MILLISECOND_NS
 
 
@@ -126,3 +134,13 @@ def test_datagram_that_is_relayed_late_gets_the_channel_of_its_send_time():
         late_radio.send_downlink(sent_ns + 250 * MILLISECOND_NS, 0, 0)
         expected_ns = punctual_radio.send_uplink(sent_ns, 3, 0, 100)
         assert late_radio.send_uplink(sent_ns, 3, 0, 100) == expected_ns
+
+
+def test_a_table_across_the_start_of_warm_up_gets_the_times_of_single_datagrams():
+    times_ns = range(START_NS - 150 * MILLISECOND_NS, START_NS + 150 * MILLISECOND_NS, 300_000)
+    sent = [(index % 100, 1, time_ns, 0, bytes(900)) for index, time_ns in enumerate(times_ns)]
+    radio, table = create_radio({}), pack_datagrams(sent).table
+    expected = [radio.send_uplink(time_ns, row, 1, 900) or LOST_NS for row, _, time_ns, *_ in sent]
+    create_radio({}).send_table(UPLINK, table)
+    assert table["delivered_ns"].tolist() == expected
+    assert 0 < expected.count(LOST_NS) < len(expected) / 2

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from types import SimpleNamespace
 
 import aiohttp
 from aiohttp import test_utils, web
@@ -48,9 +49,10 @@ async def replace_first_replica(context):
     application.router.add_get("/{node}/v1/intersections/{id}/results", stream_results)
     server = test_utils.TestServer(application)
     async with server, aiohttp.ClientSession() as session, asyncio.TaskGroup() as group:
-        sector = subscribers._SectorSubscribers(context, session, FaultBoard(), None, group)
+        api = SimpleNamespace(headers={}, tls_context=None)
+        sector = subscribers._SectorSubscribers(context, api, FaultBoard(), None, group)
         sector.endpoints = [Endpoint(node, get_url(node)) for node in route_nodes]
-        follower = group.create_task(sector.follow_route())
+        follower = group.create_task(sector.follow_route(session))
         for first_node in (0, 3):
             route_nodes[0] = first_node
             expected = Counter(

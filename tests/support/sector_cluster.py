@@ -24,11 +24,11 @@ from polefuse.sector.replica import SectorReplica
 from polefuse.sector.settings import build_sector_settings
 from polefuse.simulation.memory_disk import MemoryDisk
 from polefuse.simulation.pole_addresses import pack_uplink, unpack_downlink
+from polefuse.simulation.recording.inspector import WireInspector
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.sector_world import SectorWorld
 from polefuse.storage.executor import Storage
 from polefuse.storage.values import Owner
-from polefuse.wire.inspector import WireInspector
 
 START_NS = 1_800_000_000 * SECOND_NS
 RADIO_DELAY_NS = 20 * MILLISECOND_NS

@@ -74,6 +74,7 @@ class Operation(Enum):
     """The kernel for which a NativeCipher is set up."""
 
     DECRYPT_CCM = auto()
+    ENCRYPT_CCM = auto()
     ENCRYPT_GCM = auto()
     DECRYPT_GCM = auto()
 
@@ -86,7 +87,8 @@ class NativeCipher:
     def __init__(
         self, key: bytes, operation: Operation, ccm_tag_bytes: int = UPLOAD_TAG_BYTES
     ) -> None:
-        is_gcm, encrypts = operation != Operation.DECRYPT_CCM, operation == Operation.ENCRYPT_GCM
+        is_gcm = operation in (Operation.ENCRYPT_GCM, Operation.DECRYPT_GCM)
+        encrypts = operation in (Operation.ENCRYPT_GCM, Operation.ENCRYPT_CCM)
         if _openssl is None:
             self.handle = -id(self)
             cipher = AESGCM(key) if is_gcm else AESCCM(key, ccm_tag_bytes)
@@ -143,6 +145,25 @@ def decrypt_ccm(
     if not is_authentic:
         _clear_errors()  # The ssl module would take them for those of a TLS connection.
     return is_authentic
+
+
+@kernel
+def encrypt_ccm(
+    handle: int, nonce: Bytes, header: Bytes, body: Bytes, sealed: Bytes, scratch: Bytes
+) -> None:
+    """Fill sealed, which has the size of body and of the tag of handle."""
+    source, target, count = body.ctypes.data, sealed.ctypes.data, scratch.ctypes.data
+    pointers, length = (nonce.ctypes.data, header.ctypes.data), len(body)
+    if handle < 0:
+        _call_fallback(handle, pointers[0], pointers[1], len(header), source, length, target)
+    elif not (
+        _initialize(handle, 0, 0, 0, pointers[0], _KEEP_DIRECTION) == 1
+        and _update(handle, 0, count, 0, length) == 1
+        and _update(handle, 0, count, pointers[1], len(header)) == 1
+        and _update(handle, target, count, source, length) == 1
+        and _control(handle, _GET_TAG, len(sealed) - length, sealed[length:].ctypes.data) == 1
+    ):
+        raise OSError("AES-CCM encryption failed")
 
 
 @kernel

@@ -55,9 +55,9 @@ _LACKING_VALUE: Final = 1000.0  # of a candidate without a slot, which precedes 
 # The margin covers the rounding of the centre and an error in the pole's surveyed pose.
 _RELEVANT_RADIUS_M: Final = SCORED_RADIUS_M + 5.0
 # Objects count as missing for this long after an omission, in which fusion confirms them.
-_OMISSION_FRAMES: Final = 10
+OMISSION_FRAMES: Final = 10
 
-_TOKEN_STATE: Final = np.dtype(
+TOKEN_STATE: Final = np.dtype(
     [
         ("sent_frame", "i8"),
         ("seen_frame", "i8"),
@@ -338,7 +338,7 @@ def _fill_grant(
 
 
 @kernel
-def _select_tokens(
+def select_view_tokens(
     states: Records,
     frame: int,
     tokens: Records,
@@ -375,7 +375,7 @@ def _select_tokens(
     return indices, rates, summary, bool((is_pending & is_missing).any())
 
 
-def _build_default_hint() -> NDArray[np.uint8]:
+def build_default_hint() -> NDArray[np.uint8]:
     header = np.zeros(1, HINT_HEADER)
     header["ranking"], header["max_range_m"] = RANK_BY_CONFIDENCE, UNLIMITED_RANGE
     return header.view(np.uint8)
@@ -392,8 +392,8 @@ class TokenSelector:
         self.is_pending = np.zeros(TOKENS_PER_POLE, np.bool_)
         self._omission_frames = range(0)
         self._weights = load_networks().token
-        self._states = np.zeros(TOKENS_PER_POLE, _TOKEN_STATE)
-        self._default_hint = _build_default_hint()
+        self._states = np.zeros(TOKENS_PER_POLE, TOKEN_STATE)
+        self._default_hint = build_default_hint()
 
     def has_omitted_objects(self, frame: int) -> bool:
         """Return whether the server may lack, in frame, a likely object that was not sent."""
@@ -401,7 +401,7 @@ class TokenSelector:
 
     def record_omission(self, frame: int) -> None:
         """Count objects as missing from frame until fusion has had the time to confirm them."""
-        self._omission_frames = range(frame, frame + _OMISSION_FRAMES)
+        self._omission_frames = range(frame, frame + OMISSION_FRAMES)
 
     def describe_view(
         self, frame: int, view: TrackedView, hint: NDArray[np.uint8]
@@ -415,7 +415,7 @@ class TokenSelector:
         hint = grant.hint
         if len(hint) < HINT_HEADER_BYTES:
             hint = self._default_hint
-        indices, rates, summary, has_omission = _select_tokens(
+        indices, rates, summary, has_omission = select_view_tokens(
             self._states,
             frame,
             view.tokens,

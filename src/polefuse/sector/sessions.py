@@ -11,6 +11,7 @@ from polefuse.config.site import MAX_HELLO_PERIOD
 from polefuse.constants import IPV6_EXTRA_HEADER_BYTES, PLAN_HORIZON_FRAMES, POLE_PROTOCOL_VERSION
 from polefuse.logs import log_warning
 from polefuse.native.ciphers import NativeCipher, Operation
+from polefuse.native.uploads import BootCiphers
 from polefuse.sector.address_table import (
     MAX_ADDRESSES_PER_POLE,
     create_address_table,
@@ -34,27 +35,6 @@ _CONFLICT_FRAMES: Final = 3 * MAX_HELLO_PERIOD
 _MAX_FRAME: Final = 2**63 - 1
 
 
-class _UploadCiphers(NamedTuple):
-    """The native form of an UploadCipher."""
-
-    cipher: NativeCipher
-    mask_cipher: NativeCipher | None
-    tag_bytes: int
-
-
-def _derive_upload_ciphers(pole_key: PoleKey, boot_id: int) -> list[_UploadCiphers]:
-    """Return the ciphers of each tag length that boot_id can use."""
-    ciphers, mask_cipher = [], None
-    for tag_bytes in UPLOAD_TAG_LENGTHS:
-        key, mask_key = pole_key.derive_upload_keys(boot_id, tag_bytes)
-        cipher = NativeCipher(key, Operation.DECRYPT_CCM, tag_bytes)
-        if mask_key is None:
-            return [_UploadCiphers(cipher, None, tag_bytes)]
-        mask_cipher = mask_cipher or NativeCipher(mask_key, Operation.ENCRYPT_GCM)
-        ciphers.append(_UploadCiphers(cipher, mask_cipher, tag_bytes))
-    return ciphers
-
-
 @dataclass(slots=True)
 class PoleSession:
     """The state of one pole that has a key."""
@@ -65,7 +45,7 @@ class PoleSession:
     boot_frame: int = 0
     previous_boot_id: int = NO_BOOT_ID
     # Of boot_id, then of previous_boot_id, whose grants a pole spends after a change of key.
-    upload_ciphers: tuple[list[_UploadCiphers], ...] = ()
+    upload_ciphers: tuple[BootCiphers, ...] = ()
     downlink_ciphers: dict[int, NativeCipher] = field(default_factory=dict)  # by boot ID
     bundle_tag: int = 0
     heard_frame: int = 0  # of the newest hello, received directly or through a peer
@@ -93,16 +73,17 @@ class PoleSession:
         """Return this session's UPLOAD_KEY."""
         last_frames = _MAX_FRAME, self.boot_frame + _PREVIOUS_BOOT_FRAMES
         rows = [
-            (cipher.handle, mask_cipher.handle if mask_cipher else 0, tag_bytes, last_frame)
+            (handle, boot.handles[-1], tag_bytes, last_frame)
             for boot, last_frame in zip(self.upload_ciphers, last_frames, strict=False)
-            for cipher, mask_cipher, tag_bytes in boot
+            for handle, tag_bytes in zip(boot.handles, UPLOAD_TAG_LENGTHS, strict=False)
+            if handle
         ]
         padding = [(0, 0, 0, 0)] * (MAX_UPLOAD_CIPHERS - len(rows))
         return self.index, len(rows), *zip(*rows, *padding, strict=True)
 
     @property
     def is_legacy(self) -> bool:
-        return self.upload_ciphers[0][0].mask_cipher is None
+        return not self.upload_ciphers[0].handles[-1]
 
     @property
     def boot_secret(self) -> bytes:
@@ -305,7 +286,7 @@ class SessionTable:
             if boot.boot_id == session.previous_boot_id:
                 self._conflict_frames[pole] = boot.boot_frame
             session.previous_boot_id, session.boot_id = session.boot_id, boot.boot_id
-            ciphers = _derive_upload_ciphers(session.key, boot.boot_id)
+            ciphers = BootCiphers(session.key, boot.boot_id, Operation.DECRYPT_CCM)
             session.upload_ciphers = ciphers, *session.upload_ciphers[:1]
         self._upload_keys = None
         session.boot_frame, session.bundle_tag = boot.boot_frame, boot.bundle_tag

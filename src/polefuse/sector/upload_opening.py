@@ -5,9 +5,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import kernel
-from polefuse.native.ciphers import Bytes, decrypt_ccm, encrypt_gcm
+from polefuse.native.ciphers import Bytes
+from polefuse.native.uploads import NONCE_PREFIX_BYTES, Buffers, allocate_buffers, decrypt_upload
 from polefuse.sector.address_table import ADDRESS_WORDS, update_entries
 from polefuse.sector.datagram_batch import (
     ARRIVAL_WORD,
@@ -17,7 +17,6 @@ from polefuse.sector.datagram_batch import (
     compute_entry_bytes,
     write_bytes,
 )
-from polefuse.wire.crypto import FULL_TAG_BYTES, NONCE_BYTES
 from polefuse.wire.drops import DropReason
 from polefuse.wire.reassembly import ENTRY_HEADER, write_entry_header
 from polefuse.wire.sizes import UPLOAD_HEADER_BYTES, UPLOAD_TAG_BYTES
@@ -51,9 +50,6 @@ DROP_REASONS: Final = {
     _REPLAYED: DropReason.REPLAYED,
 }
 _LOG_HEADER_BYTES: Final = ENTRY_HEADER.size
-_NONCE_PREFIX_BYTES: Final = NONCE_BYTES - UPLOAD_HEADER_BYTES
-# The context (the nonce, the destination and a C int), scratch space, and the body to write.
-_Buffers = tuple[Bytes, Bytes, Bytes]
 
 
 @kernel
@@ -72,30 +68,11 @@ def index_batch(batch: bytes, entries: NDArray[np.int64]) -> int:
 
 
 @kernel
-def _decrypt_body(
-    cipher: int, mask_cipher: int, tag_bytes: int, sealed: Bytes, buffers: _Buffers
-) -> int:
-    """Write body as UploadCipher.decrypt does. Return its size, or 0 if sealed is not authentic."""
-    context, scratch, body = buffers
-    body_bytes = len(sealed) - tag_bytes
-    if body_bytes <= 0:
-        return 0
-    end, tag = write_bytes(scratch, NONCE_BYTES, sealed[:body_bytes]), sealed[body_bytes:]
-    if mask_cipher:
-        write_bytes(scratch, write_bytes(scratch, 0, tag), context[tag_bytes:NONCE_BYTES])
-        encrypt_gcm(mask_cipher, scratch[: end + FULL_TAG_BYTES], NONCE_BYTES, context[-4:])
-    unmasked = scratch[NONCE_BYTES : write_bytes(scratch, end, tag)]
-    destination = context[NONCE_BYTES : NONCE_BYTES + 2]
-    is_valid = decrypt_ccm(cipher, context, destination, unmasked, body, context[-4:], tag_bytes)
-    return body_bytes * is_valid
-
-
-@kernel
 def _authenticate_upload(
     datagram: Bytes,
     frame: int,
     key: np.void,
-    buffers: _Buffers,
+    buffers: Buffers,
     max_guess_count: int,
 ) -> tuple[int, int, int]:
     """Return the verdict, the size of the body, and the short tags that a forgery has tried."""
@@ -103,7 +80,7 @@ def _authenticate_upload(
         return _UNKNOWN_POLE, 0, 0
     if not key["cipher_count"]:
         return _UNGRANTED, 0, 0
-    write_bytes(buffers[0], _NONCE_PREFIX_BYTES, datagram[:UPLOAD_HEADER_BYTES])
+    write_bytes(buffers[0], NONCE_PREFIX_BYTES, datagram[:UPLOAD_HEADER_BYTES])
     sealed, guess_count = datagram[UPLOAD_HEADER_BYTES:], 0
     for index in range(key["cipher_count"]):
         mask_cipher, tag_bytes = key["mask_ciphers"][index], key["tag_bytes"][index]
@@ -111,7 +88,7 @@ def _authenticate_upload(
         is_limited = tag_bytes == UPLOAD_TAG_BYTES and mask_cipher != 0
         if frame > key["last_frames"][index] or (is_limited and guess_count >= max_guess_count):
             continue
-        size = _decrypt_body(key["ciphers"][index], mask_cipher, tag_bytes, sealed, buffers)
+        size = decrypt_upload(key["ciphers"][index], mask_cipher, tag_bytes, sealed, buffers)
         if size:
             return ACCEPTED, size, 0
         guess_count += is_limited
@@ -140,8 +117,7 @@ def open_uploads(
     """
     content, words = np.frombuffer(batch, np.uint8), np.frombuffer(batch, np.int64)
     masks = np.frombuffer(received_masks, np.int64)
-    scratch = np.empty(NONCE_BYTES + MAX_DATAGRAM_WIRE_BYTES + FULL_TAG_BYTES, np.uint8)
-    context = np.empty(NONCE_BYTES + 8, np.uint8)
+    context, scratch = allocate_buffers()
     write_bytes(context, 0, np.frombuffer(nonce_and_destination, np.uint8))
     positions, residues, verdicts, verdict_rows = entries[0], entries[1], entries[2], entries[3]
     log_bytes = verdict_count = guess_count = 0

@@ -34,19 +34,17 @@ _BUNDLE_COPY_NS = 5_000 * MILLISECOND_NS
 _KEY_COPY_NS = 1_000 * MILLISECOND_NS
 
 
-class PoleFleet:
+class AgentFleet:
     """Runs on scheduler, and calls send_datagram(pole row, node ID, payload) for each datagram."""
 
     def __init__(
         self,
         context: SectorContext,
         scheduler: Scheduler,
-        read_views: Callable[[], Sequence[EncoderOutput]],
         send_datagram: Callable[[int, int, bytes], None],
     ) -> None:
         self._context = context
         self._scheduler = scheduler
-        self._read_views = read_views
         self._send_datagram = send_datagram
         self._random = Random(
             f"poles {context.scenario.seed} {context.sector.id} {context.start_ns}"
@@ -60,12 +58,9 @@ class PoleFleet:
         self._installed_bundles: list[list[ModelBundle]] = [[] for _ in rows]
         self._power_off_counts = [1] * len(rows)
         self._clock_offsets_ns = [0] * len(rows)
-        self._replaying_rows: set[int] = set()
         self._timers_ns = [NEVER_NS] * len(rows)
         self._schedule_installation()
         self._schedule_events()
-        layout = context.layout
-        self._schedule_frame(layout.get_capture_ns(layout.get_frame(context.power_on_ns) + 1))
 
     def receive_datagram(self, row: int, payload: bytes) -> None:
         if agent := self._agents[row]:
@@ -126,12 +121,15 @@ class PoleFleet:
             self._power_off_counts[row] -= 1
             if self._power_off_counts[row] == 0:
                 boot_id = self._random.randrange(1, 2**63)
-                self._agents[row] = agent = PoleAgent(
-                    self._pole_files[row], self._context.bundle, boot_id, self._read_clock(row)
-                )
+                self._agents[row] = agent = self._create_agent(row, boot_id)
                 for bundle in self._installed_bundles[row]:
                     agent.add_bundle(bundle)
                 self._set_timer(row, agent)
+
+    def _create_agent(self, row: int, boot_id: int) -> PoleAgent:
+        return PoleAgent(
+            self._pole_files[row], self._context.bundle, boot_id, self._read_clock(row)
+        )
 
     def _step_clocks(self, rows: list[int], offset_ns: int) -> None:
         for row in rows:
@@ -140,6 +138,36 @@ class PoleFleet:
     def _read_clock(self, row: int) -> ClockReading:
         now_ns = self._scheduler.now_ns
         return (now_ns, now_ns + self._clock_offsets_ns[row])
+
+    def _set_timer(self, row: int, agent: PoleAgent) -> None:
+        deadline_ns = agent.get_deadline_ns()
+        if deadline_ns < self._timers_ns[row]:
+            self._timers_ns[row] = deadline_ns
+            self._scheduler.call_at(deadline_ns, self._handle_timer, row, deadline_ns)
+
+    def _handle_timer(self, row: int, deadline_ns: int) -> None:
+        if deadline_ns == self._timers_ns[row] and (agent := self._agents[row]):
+            self._timers_ns[row] = NEVER_NS
+            for node, payload in agent.poll_datagrams(self._read_clock(row)):
+                self._send_datagram(row, node, payload)
+            self._set_timer(row, agent)
+
+
+class PoleFleet(AgentFleet):
+    """Agents that get their views from read_views, which returns those of the next frame."""
+
+    def __init__(
+        self,
+        context: SectorContext,
+        scheduler: Scheduler,
+        read_views: Callable[[], Sequence[EncoderOutput]],
+        send_datagram: Callable[[int, int, bytes], None],
+    ) -> None:
+        super().__init__(context, scheduler, send_datagram)
+        self._read_views = read_views
+        self._replaying_rows: set[int] = set()
+        layout = context.layout
+        self._schedule_frame(layout.get_capture_ns(layout.get_frame(context.power_on_ns) + 1))
 
     def _schedule_frame(self, capture_ns: int) -> None:
         self._scheduler.call_at(capture_ns - _SUBMIT_LEAD_NS, self._distribute_views, capture_ns)
@@ -174,17 +202,4 @@ class PoleFleet:
             if offset_ns := self._clock_offsets_ns[row]:
                 view = shift_capture_times(view, offset_ns)
             agent.submit_frame(self._read_clock(row), frame, view)
-            self._set_timer(row, agent)
-
-    def _set_timer(self, row: int, agent: PoleAgent) -> None:
-        deadline_ns = agent.get_deadline_ns()
-        if deadline_ns < self._timers_ns[row]:
-            self._timers_ns[row] = deadline_ns
-            self._scheduler.call_at(deadline_ns, self._handle_timer, row, deadline_ns)
-
-    def _handle_timer(self, row: int, deadline_ns: int) -> None:
-        if deadline_ns == self._timers_ns[row] and (agent := self._agents[row]):
-            self._timers_ns[row] = NEVER_NS
-            for node, payload in agent.poll_datagrams(self._read_clock(row)):
-                self._send_datagram(row, node, payload)
             self._set_timer(row, agent)

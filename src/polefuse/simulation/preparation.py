@@ -10,7 +10,7 @@ from polefuse.evaluation.records import RecordBuffer
 from polefuse.planner.sector_planner import POLICY_NAMES
 from polefuse.precompilation import load_kernels
 from polefuse.server.runtime.compilation import NODE_JOBS, warm_up_node
-from polefuse.simulation.compilation import SIMULATOR_JOBS
+from polefuse.simulation.compilation import SIMULATOR_JOBS, compile_batched_poles, compile_radio
 from polefuse.simulation.nonlinear_encoder import NonlinearEncoder
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.radio.delay_trace import load_delay_trace
@@ -67,7 +67,10 @@ def _warm_up_scenario(scenario: Scenario, bundle: ModelBundle) -> None:
         )
 
     warm_up_node(bundle, scenario.planner.policy)
+    compile_radio()
     _play_one_intersection(scenario, bundle)
+    if scenario.generator == "batched":
+        compile_batched_poles()
 
 
 def load_inputs(scenario: Scenario, bundle: ModelBundle | None = None) -> ModelBundle:

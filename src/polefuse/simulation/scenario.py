@@ -21,6 +21,7 @@ DelayMilliseconds = Annotated[float, Meta(ge=0, le=10_000)]
 ZonePairDelays = Annotated[tuple[DelayMilliseconds, ...], Meta(min_length=3, max_length=3)]
 BitRate = Annotated[float, Meta(ge=0.01, le=1_000)]
 BurstLength = Annotated[float, Meta(ge=1, le=1_000)]
+ObjectCount = Annotated[float, Meta(ge=0, le=90)]
 DiskState = Literal["intact", "power_loss", "stale", "empty", "corrupted"]
 TokenOrder = Literal["stable", "sorted", "shuffled"]
 # A node index, "primary:SECTOR" or "standby:SECTOR".
@@ -66,7 +67,9 @@ class PlannerSettings(_Table, frozen=True):
 
 
 class TrafficSettings(_Table, frozen=True):
-    mean_objects: Annotated[float, Meta(ge=0, le=90)] = 20
+    mean_objects: ObjectCount = 20
+    # Replaces mean_objects by sector, and repeats if there are more sectors than entries.
+    sector_mean_objects: Annotated[tuple[ObjectCount, ...], Meta(max_length=1_000)] = ()
     zipf_exponent: Annotated[float, Meta(ge=0, le=5)] = 0.6
     hazards_per_minute: Annotated[float, Meta(ge=0, le=60)] = 2
     condition: Literal["clear", "night", "rain"] = "clear"
@@ -292,6 +295,9 @@ Event = (
 class Scenario(_Table, frozen=True):
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1
     duration_s: Annotated[float, Meta(ge=0.1, le=MAX_DURATION_S)] = 60
+    # Under the real clock. "batched" takes a tenth of the CPU time, but its sectors share their
+    # traffic, so use it for capacity tests only. See journal/batched-load-generator.md.
+    generator: Literal["full", "batched"] = "full"
     site: SiteSettings = SiteSettings()
     cluster: ClusterSettings = ClusterSettings()
     model: ModelSettings = ModelSettings()
@@ -309,6 +315,13 @@ class Scenario(_Table, frozen=True):
     @property
     def recorded_frame_count(self) -> int:
         return round(self.duration_s * FRAMES_PER_SECOND)
+
+    def has_event(self, kind: type[BaseEvent]) -> bool:
+        return any(isinstance(event, kind) for event in self.events)
+
+    def get_mean_objects(self, sector: int) -> float:
+        counts = self.traffic.sector_mean_objects or (self.traffic.mean_objects,)
+        return counts[sector % len(counts)]
 
     def get_intersection_ids(self, sector: int) -> range:
         size = self.site.intersections_per_sector

@@ -3,6 +3,7 @@
 import difflib
 import re
 from collections.abc import Iterator, Sequence
+from math import inf
 from pathlib import Path
 from typing import Any, get_args
 
@@ -10,6 +11,7 @@ import msgspec
 
 from polefuse.codec.bundle import BUILT_IN_NAMES
 from polefuse.config.files import decode_toml
+from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.errors import InputError
 from polefuse.simulation.replay.scenario import adapt_to_recording
 from polefuse.simulation.scenario import (
@@ -62,6 +64,13 @@ def parse_scenario(document: Document) -> Scenario:
         raise InputError(_describe_validation_error(document, str(error))) from None
     if (latency_ms := scenario.sensors.latency_ms) and latency_ms[0] > latency_ms[1]:
         raise InputError(f"sensors.latency_ms = {list(latency_ms)}: expected [minimum, maximum]")
+    sensors = scenario.sensors
+    has_delayed_images = sensors.recording or (sensors.frame_rate_hz or inf) < FRAMES_PER_SECOND
+    if scenario.generator == "batched" and has_delayed_images:
+        raise InputError(
+            'generator = "batched": needs a new image in every frame, so it supports neither '
+            f"sensors.recording nor sensors.frame_rate_hz below {FRAMES_PER_SECOND}"
+        )
     if scenario.sensors.recording is not None:
         scenario = adapt_to_recording(scenario, document)
     for index, event in enumerate(scenario.events):

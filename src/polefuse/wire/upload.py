@@ -16,7 +16,7 @@ from cryptography.exceptions import InvalidTag
 from numpy.typing import NDArray
 
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
-from polefuse.jit import inline_kernel
+from polefuse.jit import inline_kernel, internal_kernel
 from polefuse.wire.crypto import NONCE_BYTES, UploadCipher
 from polefuse.wire.sizes import (
     MAX_DATA_DATAGRAMS,
@@ -52,14 +52,19 @@ def encode_destination(node: int) -> bytes:
     return node.to_bytes(2)
 
 
+def compute_upload_header(
+    frame: int, pole_row: int, ordinal: int, is_last: bool, needs_grant: bool, view_code: int
+) -> int:
+    """Return a header as a big-endian number."""
+    word = _UPLOAD_FLAG | frame % FRAME_WINDOW << _FRAME_SHIFT | pole_row
+    flags = needs_grant * NEEDS_GRANT_FLAG | is_last * _LAST_FLAG | ordinal
+    return word << 16 | flags << 8 | view_code
+
+
 def pack_upload_header(frame: int, upload: Upload, needs_grant: bool, view_code: int) -> bytes:
     """Return the header of upload."""
-    pole_row, ordinal, is_last, _ = upload
-    return UPLOAD_HEADER.pack(
-        _UPLOAD_FLAG | frame % FRAME_WINDOW << _FRAME_SHIFT | pole_row,
-        needs_grant * NEEDS_GRANT_FLAG | is_last * _LAST_FLAG | ordinal,
-        view_code,
-    )
+    header = compute_upload_header(frame, *upload[:3], needs_grant, view_code)
+    return header.to_bytes(UPLOAD_HEADER_BYTES)
 
 
 def encode_nonce_prefix(frame: int) -> bytes:
@@ -130,6 +135,12 @@ def select_receiver(receivers: Sequence[int], frame: int, pole_row: int, ordinal
     """Return the node to which a datagram goes. A repeat avoids the node of its original."""
     rotation = ordinal if ordinal < REPEAT_ORDINAL else 1
     return receivers[(frame + pole_row + rotation) % len(receivers)]
+
+
+# The same functions, for kernels.
+build_upload_header: Final = internal_kernel(compute_upload_header)
+find_upload_frame: Final = internal_kernel(resolve_frame)
+find_receiver: Final = internal_kernel(select_receiver)
 
 
 def list_uploads(pole_row: int, bodies: Sequence[bytes], protection: int) -> list[Upload]:

@@ -1,16 +1,20 @@
-"""The shared uplink, the downlink and the carrier NAT of one sector. It performs no I/O."""
+"""The radio of one sector. It performs no I/O."""
 
 from functools import partial
 
+import numpy as np
+from numpy.typing import NDArray
+
 from polefuse.config.layout import SectorLayout
-from polefuse.constants import IP_UDP_HEADER_BYTES, MILLISECOND_NS, SECOND_NS
-from polefuse.simulation.radio.channel import DOWNLINK, SLOT_NS, UPLINK, ChannelState
+from polefuse.simulation.radio.channel import ChannelState
+from polefuse.simulation.radio.datagrams import DATAGRAM, LOST_NS
+from polefuse.simulation.radio.slots import DOWNLINK, SLOT_NS, UPLINK
+from polefuse.simulation.radio.transmission import (
+    NAT_MAPPING,
+    NAT_MAPPINGS_PER_POLE,
+    transmit_datagrams,
+)
 from polefuse.simulation.scenario import Scenario
-
-QUEUE_LIMIT_NS = 100 * MILLISECOND_NS
-NAT_TIMEOUT_NS = 30 * SECOND_NS
-
-_BYTE_NS_AT_1_MBIT_S = 8_000
 
 
 class SectorRadio:
@@ -19,55 +23,49 @@ class SectorRadio:
     def __init__(self, scenario: Scenario, layout: SectorLayout, start_ns: int) -> None:
         """start_ns is the Unix time at which warm-up starts."""
         self._create_channels = partial(ChannelState, scenario, layout.sector, layout.pole_ids)
-        self._channels = self._run_channels = self._create_channels()
+        self._run_channels = self._create_channels()
         self._attach_channels: ChannelState | None = None
-        self._default_capacity_mbit_s = scenario.site.budget_mbit_s
         self._start_ns = start_ns
-        self._slot_start_ns = self._slot_end_ns = 0
-        self._byte_ns = 0.0
         self._link_idle_ns = 0
-        self._nat_expiry_ns: dict[tuple[int, int], int] = {}
+        self._mappings = np.full((layout.pole_count, NAT_MAPPINGS_PER_POLE), -1, NAT_MAPPING)
+        self._single_table = np.zeros(1, DATAGRAM)
 
     def send_uplink(self, now_ns: int, pole_row: int, node: int, payload_bytes: int) -> int | None:
         """Return the time at which node receives the datagram, or None if it is lost."""
-        if not self._slot_start_ns <= now_ns < self._slot_end_ns:
-            self._select_slot(now_ns)
-        channels = self._channels
-        if channels.is_cut[pole_row]:
-            return None
-        queue_ns = max(self._link_idle_ns - now_ns, 0)
-        transmission_ns = int((payload_bytes + IP_UDP_HEADER_BYTES) * self._byte_ns)
-        if queue_ns and queue_ns + transmission_ns > QUEUE_LIMIT_NS:
-            return None
-        # A datagram that is lost in the air has still occupied the link.
-        self._link_idle_ns = now_ns + queue_ns + transmission_ns
-        if channels.is_lost[UPLINK][pole_row]:
-            return None
-        self._nat_expiry_ns[pole_row, node] = now_ns + NAT_TIMEOUT_NS
-        return self._link_idle_ns + channels.draw_delay_ns(UPLINK, pole_row)
+        return self._send_datagram(UPLINK, now_ns, pole_row, node, payload_bytes)
 
     def send_downlink(self, now_ns: int, pole_row: int, node: int) -> int | None:
         """Return the time at which pole_row receives the datagram, or None if it is lost."""
-        if not self._slot_start_ns <= now_ns < self._slot_end_ns:
-            self._select_slot(now_ns)
-        channels = self._channels
-        if channels.is_lost[DOWNLINK][pole_row] or channels.is_cut[pole_row]:
-            return None
-        if now_ns > self._nat_expiry_ns.get((pole_row, node), -1):
-            return None
-        return now_ns + channels.draw_delay_ns(DOWNLINK, pole_row)
+        return self._send_datagram(DOWNLINK, now_ns, pole_row, node, 0)
 
-    def _select_slot(self, now_ns: int) -> None:
-        offset_ns = now_ns - self._start_ns
-        if offset_ns >= 0:
-            self._channels = self._run_channels
-        else:
+    def send_table(self, direction: int, table: NDArray[np.void]) -> None:
+        """Set delivered_ns in the DATAGRAM table, which is sorted by sent_ns."""
+        sent_ns = table["sent_ns"]
+        split = sent_ns.searchsorted(self._start_ns)
+        for part in (table[:split], table[split:]):
+            if len(part):
+                self._transmit(direction, part, part.item(0)[2], part.item(-1)[2])
+
+    def _send_datagram(
+        self, direction: int, now_ns: int, pole_row: int, node: int, payload_bytes: int
+    ) -> int | None:
+        table = self._single_table
+        table[0] = pole_row, node, now_ns, LOST_NS, 0, payload_bytes
+        self._transmit(direction, table, now_ns, now_ns)
+        _, _, _, delivered_ns, _, _ = table.item(0)
+        return None if delivered_ns == LOST_NS else int(delivered_ns)
+
+    def _transmit(
+        self, direction: int, table: NDArray[np.void], first_ns: int, last_ns: int
+    ) -> None:
+        """first_ns and last_ns bound the send times, and are on one side of start_ns."""
+        state = self._run_channels
+        if first_ns < self._start_ns:
             # The time before the warm-up varies with the budget, so it has its own random numbers.
-            if self._attach_channels is None:
-                self._attach_channels = self._create_channels(first_slot=offset_ns // SLOT_NS)
-            self._channels = self._attach_channels
-        self._channels.advance_to(offset_ns)
-        self._slot_start_ns = now_ns - offset_ns % SLOT_NS
-        self._slot_end_ns = self._slot_start_ns + SLOT_NS
-        capacity_mbit_s = self._channels.settings.capacity_mbit_s or self._default_capacity_mbit_s
-        self._byte_ns = _BYTE_NS_AT_1_MBIT_S / capacity_mbit_s
+            first_slot = (first_ns - self._start_ns) // SLOT_NS
+            state = self._attach_channels or self._create_channels(first_slot=first_slot)
+            self._attach_channels = state
+        channels = state.advance_to(last_ns - self._start_ns)
+        self._link_idle_ns = transmit_datagrams(
+            table, direction, channels, self._start_ns, self._mappings, self._link_idle_ns
+        )

@@ -19,10 +19,13 @@ from polefuse.evaluation.records import RecordWriter
 from polefuse.server.runtime.supervisor import raise_descriptor_limit
 from polefuse.simulation.errors import InvalidRunError
 from polefuse.simulation.faults import list_node_faults
-from polefuse.simulation.preparation import create_world
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.real.fault_board import FaultBoard
-from polefuse.simulation.real.load_generator import LoadGenerator, compute_earliest_start_s
+from polefuse.simulation.real.load_generator import (
+    LoadGenerator,
+    compute_earliest_start_s,
+    create_worlds,
+)
 from polefuse.simulation.real.node_api import NodeApi
 from polefuse.simulation.real.run_monitor import RunMonitor
 from polefuse.simulation.real.server_usage import UsageMeter
@@ -55,7 +58,7 @@ def run_load(
     raise_descriptor_limit()
     api = NodeApi(site_directory)
     pole_keys = site_directory.load_pole_keys(list_pole_ids(scenario))
-    worlds = [create_world(scenario, sector) for sector in sectors]
+    worlds = create_worlds(scenario, sectors)
     progress.show_stage("Waiting for the nodes")
     _bootstrap_new_sectors(site_directory, site, sectors)
     for sector in sectors:
@@ -63,7 +66,7 @@ def run_load(
     clock_offsets_ns = _measure_group_clocks(api, site, sectors)
     largest_ms = max(clock_offsets_ns.values(), key=abs) / MILLISECOND_NS
     progress.print_message(f"Following the nodes' clocks, up to {largest_ms:+.0f} ms from this one")
-    earliest_s = compute_earliest_start_s([site.sectors[sector] for sector in sectors])
+    earliest_s = compute_earliest_start_s(scenario, [site.sectors[sector] for sector in sectors])
     if start_s is not None and start_s < earliest_s:
         raise InputError(
             f"--start-time {start_s}: this machine needs {earliest_s - start_s} s more"
@@ -81,8 +84,7 @@ def run_load(
         contextlib.closing(Watchdog()) as watchdog,
         contextlib.closing(LoadGenerator(output_directory, api, FaultBoard(), watchdog)) as load,
     ):
-        for context, world in zip(contexts, worlds, strict=True):
-            load.start_sector(context, world)
+        load.start_sectors(contexts, worlds)
         node_urls = {node.id: node.get_api_url() for node in site.nodes if 0 in sectors}
         monitor = RunMonitor(contexts[0], load, partial(_sample_usage, api, node_urls), progress)
         while monitor.advance_run():

@@ -15,10 +15,13 @@ from polefuse.server.runtime.supervisor import raise_descriptor_limit
 from polefuse.simulation.faults import FaultSchedule
 from polefuse.simulation.links import list_link_events
 from polefuse.simulation.output_directory import CLUSTER_FILE_NAME
-from polefuse.simulation.preparation import create_world
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
-from polefuse.simulation.real.load_generator import LoadGenerator, compute_earliest_start_s
+from polefuse.simulation.real.load_generator import (
+    LoadGenerator,
+    compute_earliest_start_s,
+    create_worlds,
+)
 from polefuse.simulation.real.local_cluster import LocalCluster
 from polefuse.simulation.real.node_api import NodeApi
 from polefuse.simulation.real.ports import LOOPBACK_HOST, reserve_ports
@@ -60,7 +63,7 @@ def run_real(
         cluster = LocalCluster(scenario, history.complete, directory, api, watchdog)
         stack.callback(cluster.close)
         cluster.start_nodes()
-        worlds = [create_world(scenario, sector) for sector in range(scenario.sector_count)]
+        worlds = create_worlds(scenario, range(scenario.sector_count))
         pole_keys = site_directory.load_pole_keys(list_pole_ids(scenario))
         cluster.bootstrap_site()
 
@@ -69,15 +72,14 @@ def run_real(
             history,
             bundle,
             pole_keys,
-            compute_earliest_start_s(history.complete.sectors) * FRAMES_PER_SECOND,
+            compute_earliest_start_s(scenario, history.complete.sectors) * FRAMES_PER_SECOND,
             is_recorded=announce_site is None,
         )
         load = LoadGenerator(directory.path, api, cluster.fault_board, watchdog)
         stack.callback(load.close)
-        for context, world in zip(contexts, worlds, strict=True):
-            load.start_sector(context, world)
+        load.start_sectors(contexts, worlds)
         if history.changes:
-            load.start_process("admin", lambda _: apply_site_changes(contexts[0], site_directory))
+            load.start_process("admin", lambda: apply_site_changes(contexts[0], site_directory))
 
         token = site_directory.load_token("subscriber")
         schedule = FaultSchedule(scenario, cluster)

@@ -23,7 +23,7 @@ _BATCH_DATAGRAM_COUNT = 30
 _MAX_BATCH_BYTES = 65_507
 _RECEIVE_BUFFER_BYTES = 4 << 20
 _MIN_BATCH_INTERVAL_MS, _MAX_BATCH_INTERVAL_MS = 1, 5
-_BATCHES_PER_DELAY = 4
+BATCHES_PER_DELAY = 4
 
 _encode_batch = msgspec.msgpack.Encoder().encode
 _decode_batch = msgspec.msgpack.Decoder(list[TimedDatagram]).decode
@@ -37,7 +37,7 @@ def compute_batch_interval_ns(scenario: Scenario) -> int:
     delays_ms += [
         load_delay_trace(item.delay_trace).one_way_ms.min() for item in settings if item.delay_trace
     ]
-    interval_ms = min(min(delays_ms) / _BATCHES_PER_DELAY, _MAX_BATCH_INTERVAL_MS)
+    interval_ms = min(min(delays_ms) / BATCHES_PER_DELAY, _MAX_BATCH_INTERVAL_MS)
     return int(max(interval_ms, _MIN_BATCH_INTERVAL_MS) * MILLISECOND_NS)
 
 

@@ -5,7 +5,8 @@ import contextlib
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from functools import partial
 from random import Random
 
 import aiohttp
@@ -17,15 +18,15 @@ from polefuse.client.replica_selection import SELECTION_INTERVAL_S, ReplicaSelec
 from polefuse.config.topology import SectorRoute
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
-from polefuse.results.row_records import OUTCOME_STREAM_TYPE
-from polefuse.results.row_stream import iterate_outcome_records
 from polefuse.simulation.real.fault_board import FaultBoard
+from polefuse.simulation.real.live_stream import LiveStream
 from polefuse.simulation.real.node_api import NodeApi
-from polefuse.simulation.real.recorder import Delivery, RecorderQueue
+from polefuse.simulation.real.recorder import RecorderQueue
 from polefuse.simulation.real.rereads import RETRY_INTERVAL_S, Endpoint, Rereader
 from polefuse.simulation.real.result_formats import RESULT_FORMATS
 from polefuse.simulation.recording.lag import LagRecorder
-from polefuse.simulation.recording.results import RereadRecorder
+from polefuse.simulation.recording.results import Delivery, RereadRecorder
+from polefuse.simulation.scenario import PartitionNode
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.subscriber_behaviour import (
     SubscriberStalls,
@@ -36,14 +37,8 @@ from polefuse.simulation.subscriber_behaviour import (
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=3)
 _ROUTE_TIMEOUT = aiohttp.ClientTimeout(total=0.5)
 _ROUTE_POLL_INTERVAL_S = 1
-_BLOCKED_POLL_INTERVAL_S = 0.02
-# A subscriber has a second to catch up. It pauses after each message during the first part.
-_PACED_BACKLOG_NS, _BACKLOG_PAUSE_S = 700 * MILLISECOND_NS, 0.006
-# Bounds each read, so that a backlog does not delay the other streams, and aiohttp's buffer,
-# so that a stall reaches the server.
-_READ_BYTES = 32 << 10
 _LAG_PROBE_INTERVAL_NS = 10 * MILLISECOND_NS
-_BATCH_DELIVERY_COUNT = 256
+_BATCH_DELIVERY_COUNT = 1024
 
 
 def _list_endpoints(context: SectorContext) -> list[Endpoint]:
@@ -71,13 +66,14 @@ class _SectorSubscribers:
     def __init__(
         self,
         context: SectorContext,
-        session: aiohttp.ClientSession,
+        api: NodeApi,
         fault_board: FaultBoard,
         queue: RecorderQueue,
         group: asyncio.TaskGroup,
     ) -> None:
         self.endpoints: list[Endpoint] = _list_endpoints(context)  # in priority order
-        self._session = session
+        self._sector, self._api = context.sector.id, api
+        self._has_partitions = context.scenario.has_event(PartitionNode)
         self._fault_board = fault_board
         self._queue = queue
         self._group = group
@@ -122,25 +118,27 @@ class _SectorSubscribers:
             for task in streams.values():
                 task.cancel()
 
-    async def follow_route(self) -> None:
+    async def follow_route(self, session: aiohttp.ClientSession) -> None:
         """Ask the endpoints in turn for the sector's replicas, which an operator may change."""
         routes: dict[Endpoint, list[Endpoint]] = {}  # by the endpoint that answered
         for poll_count in itertools.count():
             await asyncio.sleep(_ROUTE_POLL_INTERVAL_S)
             source = self.endpoints[poll_count % len(self.endpoints)]
-            routes[source] = await self._fetch_route(source)
+            routes[source] = await self._fetch_route(session, source)
             # A replica may have an old configuration, so one is dropped only when none lists it.
             listed = [item for endpoint in self.endpoints for item in routes.get(endpoint, ())]
             self.endpoints = list(dict.fromkeys(listed)) or self.endpoints
 
     def submit_deliveries(self) -> None:
-        self._queue.submit_batch(self._deliveries)
+        self._queue.submit_batch(self._sector, self._deliveries)
         self._deliveries, self._messages = [], {}
 
-    async def _fetch_route(self, source: Endpoint) -> list[Endpoint]:
+    async def _fetch_route(
+        self, session: aiohttp.ClientSession, source: Endpoint
+    ) -> list[Endpoint]:
         url = f"{source.base_url}/v1/intersections/{self._intersections[0]}"
         with contextlib.suppress(*TRANSIENT_ERRORS):
-            async with self._session.get(url, timeout=_ROUTE_TIMEOUT) as response:
+            async with session.get(url, timeout=_ROUTE_TIMEOUT) as response:
                 response.raise_for_status()
                 route = msgspec.json.decode(await response.read(), type=SectorRoute)
                 return [Endpoint(replica.node, replica.url) for replica in route.replicas]
@@ -148,55 +146,53 @@ class _SectorSubscribers:
 
     async def _keep_subscribed(self, intersection: int, endpoint: Endpoint) -> None:
         while True:
-            with contextlib.suppress(*TRANSIENT_ERRORS):
-                async with await self._request_stream(intersection, endpoint) as response:
-                    if response.ok:
-                        await self._receive_stream(response, intersection, endpoint)
+            with contextlib.closing(await self._request_stream(intersection, endpoint)) as stream:
+                await stream.wait_for_end()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _request_stream(
-        self, intersection: int, endpoint: Endpoint
-    ) -> aiohttp.ClientResponse:
+    async def _request_stream(self, intersection: int, endpoint: Endpoint) -> LiveStream:
         """Retry until endpoint answers. Concurrent attempts would stall the other streams."""
         url = endpoint.base_url + self._paths[intersection]
-        headers = {"Accept": self._format.live_media_type}
+        headers = self._api.headers | {"Accept": self._format.live_media_type}
+        receive = partial(self._receive_messages, self._newest_messages[intersection], endpoint)
+        may_block = self._has_partitions or self._stalls.is_ever_stalled(intersection)
+        is_blocked = partial(self._is_blocked, intersection, endpoint.node) if may_block else None
         async with self._connect_locks[endpoint]:
             while True:
-                with contextlib.suppress(*TRANSIENT_ERRORS):
-                    return await self._session.get(url, headers=headers, read_bufsize=_READ_BYTES)
+                stream = LiveStream(self._format.split_messages, receive, is_blocked)
+                with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+                    stack.callback(stream.close)
+                    await stream.send_request(url, headers, self._api.tls_context)
+                    stack.pop_all()
+                    return stream
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _receive_stream(
-        self, response: aiohttp.ClientResponse, intersection: int, endpoint: Endpoint
+    def _receive_messages(
+        self, newest_messages: dict[Endpoint, bytes], endpoint: Endpoint, messages: list[bytes]
     ) -> None:
-        node, newest_messages = endpoint.node, self._newest_messages[intersection]
-        blocked_ns, chunks = 0, response.content.iter_chunked(_READ_BYTES)
-        is_packed = response.content_type == OUTCOME_STREAM_TYPE
-        iterate_messages = iterate_outcome_records if is_packed else self._format.iterate_messages
-        async for message in iterate_messages(chunks):
-            while self._is_blocked(intersection, node, received_ns := self._read_time_ns()):
-                await asyncio.sleep(_BLOCKED_POLL_INTERVAL_S)
-                blocked_ns = received_ns
-            newest_messages[endpoint] = message
+        received_ns, newest_messages[endpoint] = self._read_time_ns(), messages[-1]
+        for message in messages:
             # Equal copies become one object, which the queue serializes once.
             self._deliveries.append((self._messages.setdefault(message, message), received_ns))
-            if len(self._deliveries) >= _BATCH_DELIVERY_COUNT:
-                self.submit_deliveries()
-            if (resumed_ns := received_ns - blocked_ns) < SECOND_NS:
-                # Reading a backlog at once would delay the other subscribers in this process.
-                await asyncio.sleep(_BACKLOG_PAUSE_S if resumed_ns < _PACED_BACKLOG_NS else 0)
+        if len(self._deliveries) >= _BATCH_DELIVERY_COUNT:
+            self.submit_deliveries()
 
-    def _is_blocked(self, intersection: int, node: int, now_ns: int) -> bool:
+    def _is_blocked(self, intersection: int, node: int) -> bool:
         is_unreachable = self._fault_board.get_faults(node).drops_to_subscribers
-        return is_unreachable or self._stalls.is_stalled(intersection, now_ns)
+        return is_unreachable or self._stalls.is_stalled(intersection, self._read_time_ns())
 
 
-async def _probe_lag(context: SectorContext, lag: LagRecorder) -> None:
+async def _probe_lag(context: SectorContext, lags: Sequence[LagRecorder]) -> None:
+    """Record the greatest lag of each frame period for every sector of the process."""
     now_ns, end_ns = context.read_time_ns(), context.end_ns - 2 * FRAME_PERIOD_NS
-    while (due_ns := now_ns + _LAG_PROBE_INTERVAL_NS) < end_ns:
-        await asyncio.sleep(_LAG_PROBE_INTERVAL_NS / SECOND_NS)
-        now_ns = context.read_time_ns()
-        lag.record_lag(now_ns, now_ns - due_ns)
+    while now_ns < end_ns:
+        max_lag_ns, period_end_ns = 0, now_ns + FRAME_PERIOD_NS
+        while (due_ns := now_ns + _LAG_PROBE_INTERVAL_NS) < period_end_ns:
+            await asyncio.sleep(_LAG_PROBE_INTERVAL_NS / SECOND_NS)
+            now_ns = context.read_time_ns()
+            max_lag_ns = max(max_lag_ns, now_ns - due_ns)
+        for lag in lags:
+            lag.record_lag(now_ns, max_lag_ns)
 
 
 async def _record_sector(
@@ -209,13 +205,14 @@ async def _record_sector(
     async def sleep_until(time_ns: int) -> None:
         await asyncio.sleep((time_ns - context.read_time_ns()) / SECOND_NS)
 
-    lag, rereads = LagRecorder(context, records, "subscribers"), RereadRecorder(records)
+    rereads = RereadRecorder(records)
     connector = aiohttp.TCPConnector(limit=0, ssl=api.tls_context)
     session = aiohttp.ClientSession(connector=connector, headers=api.headers, timeout=_TIMEOUT)
     async with session, asyncio.TaskGroup() as group:
-        group.create_task(_probe_lag(context, lag))
-        subscribers = _SectorSubscribers(context, session, fault_board, queue, group)
-        follower = group.create_task(subscribers.follow_route()) if context.is_remote else None
+        subscribers = _SectorSubscribers(context, api, fault_board, queue, group)
+        follower = (
+            group.create_task(subscribers.follow_route(session)) if context.is_remote else None
+        )
         rereader = Rereader(context, session, fault_board, rereads)
         for time_ns, intersection, frame, replica_index in generate_reread_samples(context):
             await sleep_until(time_ns)
@@ -229,16 +226,28 @@ async def _record_sector(
         subscribers.close()
         subscribers.submit_deliveries()
         queue.finish_producer()
-    lag.flush()
     rereads.flush()
 
 
 def run_subscribers(
-    context: SectorContext,
+    contexts: Sequence[SectorContext],
     api: NodeApi,
     fault_board: FaultBoard,
     queue: RecorderQueue,
-    records: RecordBuffer,
+    records: Mapping[int, RecordBuffer],
 ) -> None:
-    """Subscribe to every intersection of the sector, and return after the final reread."""
-    uvloop.run(_record_sector(context, api, fault_board, queue, records))
+    """Subscribe to every intersection of the sectors, and return after the final reread."""
+    lags = [LagRecorder(item, records[item.sector.id], "subscribers") for item in contexts]
+
+    async def record_sectors() -> None:
+        await asyncio.gather(
+            _probe_lag(contexts[0], lags),
+            *(
+                _record_sector(item, api, fault_board, queue, records[item.sector.id])
+                for item in contexts
+            ),
+        )
+
+    uvloop.run(record_sectors())
+    for lag in lags:
+        lag.flush()

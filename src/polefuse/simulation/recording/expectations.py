@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, SECOND_NS
+from polefuse.evaluation.columns import Columns
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.simulation.event_targets import select_subscribers
 from polefuse.simulation.replay.files import load_recording
@@ -23,6 +24,17 @@ _NODE_RECOVERY_NS = 3 * SECOND_NS
 _SITE_CHANGE_NS = 5 * SECOND_NS
 
 
+def tabulate_truth(world_frame: WorldFrame | ReplayFrame, frame: int) -> dict[str, Columns]:
+    """Return the columns of the tables of ground truth, by table name."""
+    objects = world_frame.truth_objects
+    velocities = {"vx_m_s": objects["velocity_x_m_s"], "vy_m_s": objects["velocity_y_m_s"]}
+    tables = {"truth_objects": objects | velocities, "truth_hazards": world_frame.truth_hazards}
+    return {
+        name: {**columns, "frame": np.full(len(columns["intersection"]), frame)}
+        for name, columns in tables.items()
+    }
+
+
 def advance_recorded_world(
     world: World, context: SectorContext, records: RecordBuffer
 ) -> WorldFrame | ReplayFrame:
@@ -30,14 +42,9 @@ def advance_recorded_world(
     world_frame = world.advance_frame()
     frame = context.warm_up_frame + world_frame.step
     if frame in context.recorded_frames:
-        objects = world_frame.truth_objects
-        velocities = {"vx_m_s": objects["velocity_x_m_s"], "vy_m_s": objects["velocity_y_m_s"]}
-        for name, columns in (
-            ("truth_objects", objects | velocities),
-            ("truth_hazards", world_frame.truth_hazards),
-        ):
-            if row_count := len(columns["intersection"]):
-                records.append_rows(name, {**columns, "frame": np.full(row_count, frame)})
+        for name, columns in tabulate_truth(world_frame, frame).items():
+            if len(columns["frame"]):
+                records.append_rows(name, columns)
     if isinstance(world_frame, ReplayFrame):
         return world_frame.shift_views(context.layout.get_capture_ns(context.warm_up_frame))
     return world_frame

@@ -11,8 +11,9 @@ from polefuse.sector.settings import SectorSettings, build_sector_settings
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.memory_disk import DiskSnapshot
 from polefuse.simulation.pole_fleet import PoleFleet
+from polefuse.simulation.radio.datagrams import LOST_NS, Datagram, pack_datagrams
 from polefuse.simulation.radio.link import SectorRadio
-from polefuse.simulation.recording.datagrams import DatagramLog, DatagramRecorder
+from polefuse.simulation.recording.datagrams import DatagramRecorder
 from polefuse.simulation.recording.expectations import advance_recorded_world, record_expectations
 from polefuse.simulation.replay.world import World
 from polefuse.simulation.scenario import DiskState
@@ -45,7 +46,8 @@ class SectorSimulation:
         self._snapshots: dict[tuple[int, int], DiskSnapshot] = {}
         self._network = PeerNetwork(context, scheduler, self._random, self.processes, self._faults)
         self._radio = SectorRadio(context.scenario, context.layout, context.start_ns)
-        self._datagram_log = DatagramLog([], [])
+        self._downlink_log: list[Datagram] = []
+        self._uplink_log: list[Datagram] = []
         self._datagram_recorder = DatagramRecorder(context, records)
         self._subscribers = VirtualSubscribers(context, scheduler, records, self.processes)
         self._world = world
@@ -128,8 +130,9 @@ class SectorSimulation:
         return advance_recorded_world(self._world, self.context, self.records).list_views()
 
     def _record_datagrams(self) -> None:
-        self._datagram_recorder.record_log(self._datagram_log)
-        self._datagram_log = DatagramLog([], [])
+        downlink, uplink = pack_datagrams(self._downlink_log), pack_datagrams(self._uplink_log)
+        self._datagram_recorder.record_datagrams(downlink, uplink)
+        self._downlink_log, self._uplink_log = [], []
         self.scheduler.call_at(self.scheduler.now_ns + _RECORD_INTERVAL_NS, self._record_datagrams)
 
     def _send_uplink(self, row: int, node: int, payload: bytes) -> None:
@@ -137,7 +140,7 @@ class SectorSimulation:
         delivered_ns = self._radio.send_uplink(now_ns, row, node, len(payload))
         if self._faults[node].drops_from_poles:
             delivered_ns = None
-        self._datagram_log.uplink.append((payload, now_ns, delivered_ns))
+        self._uplink_log.append((row, node, now_ns, delivered_ns or LOST_NS, payload))
         if delivered_ns and (process := self.processes.get(node)):
             self.scheduler.call_at(delivered_ns, process.receive_datagram, payload, row)
 
@@ -149,7 +152,7 @@ class SectorSimulation:
             delivered_ns = self._radio.send_downlink(now_ns, row, source.node)
             if source.faults.drops_to_poles:
                 delivered_ns = None
-            self._datagram_log.downlink.append((payload, now_ns, delivered_ns))
+            self._downlink_log.append((row, source.node, now_ns, delivered_ns or LOST_NS, payload))
             if delivered_ns:
                 call_at(delivered_ns, self._fleet.receive_datagram, row, payload)
         if not source.faults.drops_to_subscribers:

@@ -13,7 +13,13 @@ from polefuse.evaluation.records import RecordBuffer
 from polefuse.replication.interface import Decision, ReadAnswer, ReadStatus
 from polefuse.results.rendering import render_results
 from polefuse.server.api.results import READ_ERRORS
-from polefuse.simulation.recording.results import DeliveryRecorder, RereadRecorder, compute_digest
+from polefuse.simulation.recording.results import (
+    Delivery,
+    DeliveryRecorder,
+    RereadRecorder,
+    compute_digest,
+)
+from polefuse.simulation.recording.row_batches import list_outcome_records
 from polefuse.simulation.scheduler import Scheduler
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.subscriber_behaviour import (
@@ -25,6 +31,7 @@ from polefuse.simulation.subscriber_behaviour import (
 from polefuse.simulation.virtual.replica_process import ReplicaProcess
 
 _READ_BATCH_FRAMES = 64
+_BATCH_DELIVERY_COUNT = 1024
 _READ_TIMEOUT_NS = 3 * SECOND_NS
 
 
@@ -50,12 +57,13 @@ class VirtualSubscribers:
         self._scheduler = scheduler
         self._processes = processes
         self._deliveries = DeliveryRecorder(context, records)
+        self._unrecorded: list[Delivery] = []
         self._rereads = RereadRecorder(records)
         self._stalls = SubscriberStalls(context)
         self._request_ids = itertools.count()
         self._reads: dict[int, _Read] = {}
         # Rendering is a pure function of the outcome's bytes, so equal copies share one rendering.
-        self._render_results = functools.lru_cache(maxsize=4)(render_results)
+        self._split_outcome = functools.lru_cache(maxsize=4)(list_outcome_records)
         self._get_digests = functools.cache(self._compute_digests)
         for sample in generate_reread_samples(context):
             scheduler.call_at(sample.time_ns, self._reread_sample, sample)
@@ -84,9 +92,15 @@ class VirtualSubscribers:
         if decision.frame not in self._frames:
             return
         now_ns = self._scheduler.now_ns
-        for intersection, data in self._render_results(decision.outcome, decision.frame).items():
+        for intersection, record in self._split_outcome(decision.outcome, decision.frame).items():
             if not self._stalls.is_stalled(intersection, now_ns):
-                self._deliveries.record_delivery(data, now_ns)
+                self._unrecorded.append((record, now_ns))
+        if len(self._unrecorded) >= _BATCH_DELIVERY_COUNT:
+            self._record_deliveries()
+
+    def _record_deliveries(self) -> None:
+        self._deliveries.record_row_deliveries(self._unrecorded)
+        self._unrecorded = []
 
     def receive_answer(self, answer: ReadAnswer) -> None:
         read = self._reads.pop(answer.request_id)
@@ -108,6 +122,7 @@ class VirtualSubscribers:
             scheduler.now_ns < read.requested_ns + _READ_TIMEOUT_NS for read in self._reads.values()
         ):
             scheduler.run_until(scheduler.now_ns + 10 * MILLISECOND_NS)
+        self._record_deliveries()
         self._deliveries.flush()
         self._rereads.flush()
 
@@ -126,7 +141,7 @@ class VirtualSubscribers:
         process.submit_input(process.replica.read_outcomes, request_id, frames.start, frame_count)
 
     def _compute_digests(self, outcome: bytes, frame: int) -> dict[int, str]:
-        results = self._render_results(outcome, frame)
+        results = render_results(outcome, frame)
         return {intersection: compute_digest(data) for intersection, data in results.items()}
 
     def _record_frame(

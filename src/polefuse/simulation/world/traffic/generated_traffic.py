@@ -85,7 +85,9 @@ class GeneratedTraffic:
         ]
         self._near_misses_per_step = scenario.traffic.hazards_per_minute / 60 * FRAME_PERIOD_S
         count = layout.intersection_count
-        self._intersections, self._agents = build_population(scenario, count, model, generator)
+        self._intersections, self._agents = build_population(
+            scenario, layout.sector, count, model, generator
+        )
         self._lanes = np.zeros((count, DIRECTION_COUNT, LANE_COUNT), LANE_DTYPE)
         self._zones = build_conflict_zones(model)
         self._step = 0  # includes the burn-in

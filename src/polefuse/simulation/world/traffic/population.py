@@ -239,12 +239,12 @@ def _add_residents(
 
 
 def build_population(
-    scenario: Scenario, count: int, model: TrafficModel, generator: np.random.Generator
+    scenario: Scenario, sector: int, count: int, model: TrafficModel, generator: np.random.Generator
 ) -> tuple[RecordArray, RecordArray]:
     """Return count intersections and their [intersection, agent] array, with empty lanes."""
     traffic = scenario.traffic
     object_counts = generator.permutation(
-        compute_zipf_counts(count, traffic.mean_objects, traffic.zipf_exponent)
+        compute_zipf_counts(count, scenario.get_mean_objects(sector), traffic.zipf_exponent)
     )
     intersections = np.zeros(count, INTERSECTION_DTYPE)
     intersections["demand_key"] = generator.integers(2**63, size=count)

@@ -1,0 +1,99 @@
+"""The UploadCipher of polefuse.wire.crypto, for kernels."""
+
+from typing import Final
+
+import numpy as np
+
+from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
+from polefuse.jit import inline_kernel, kernel
+from polefuse.native.ciphers import (
+    Bytes,
+    NativeCipher,
+    Operation,
+    decrypt_ccm,
+    encrypt_ccm,
+    encrypt_gcm,
+)
+from polefuse.wire.body import copy_bytes
+from polefuse.wire.crypto import FULL_TAG_BYTES, NONCE_BYTES, PoleKey
+from polefuse.wire.sizes import UPLOAD_HEADER_BYTES, UPLOAD_TAG_LENGTHS
+
+NONCE_PREFIX_BYTES: Final = NONCE_BYTES - UPLOAD_HEADER_BYTES
+_DESTINATION_END: Final = NONCE_BYTES + 2
+# The context (the nonce, the destination and a C int), scratch space, and the output.
+Buffers = tuple[Bytes, Bytes, Bytes]
+
+
+class BootCiphers:
+    """The upload ciphers of one boot of a pole.
+
+    Attributes:
+        handles: One for each of UPLOAD_TAG_LENGTHS, then the mask's. A legacy boot has only the
+            first; the others are 0. They are valid while this object is referenced.
+    """
+
+    def __init__(self, pole_key: PoleKey, boot_id: int, operation: Operation) -> None:
+        keys = [pole_key.derive_upload_keys(boot_id, size) for size in UPLOAD_TAG_LENGTHS]
+        mask_key = keys[0][1]
+        self._ciphers = [
+            NativeCipher(key, operation, size)
+            for (key, _), size in zip(
+                keys if mask_key else keys[:1], UPLOAD_TAG_LENGTHS, strict=False
+            )
+        ]
+        if mask_key:
+            self._ciphers.append(NativeCipher(mask_key, Operation.ENCRYPT_GCM))
+        self.handles = (*(cipher.handle for cipher in self._ciphers), 0, 0)[:3]
+
+
+@inline_kernel
+def allocate_buffers() -> tuple[Bytes, Bytes]:
+    """Return the first two of Buffers."""
+    scratch = np.empty(NONCE_BYTES + MAX_DATAGRAM_WIRE_BYTES + FULL_TAG_BYTES, np.uint8)
+    return np.empty(NONCE_BYTES + 8, np.uint8), scratch
+
+
+@kernel
+def write_context(context: Bytes, frame: int, datagram: Bytes, node: int) -> None:
+    """Write the nonce of datagram, an upload of frame, and its destination node."""
+    for index in range(NONCE_PREFIX_BYTES):
+        context[NONCE_PREFIX_BYTES - 1 - index] = frame >> 8 * index & 0xFF
+    copy_bytes(datagram[:UPLOAD_HEADER_BYTES], context[NONCE_PREFIX_BYTES:])
+    context[NONCE_BYTES], context[NONCE_BYTES + 1] = node >> 8, node & 0xFF
+
+
+@inline_kernel
+def _apply_mask(mask_cipher: int, tag_bytes: int, sealed: Bytes, buffers: Buffers) -> Bytes:
+    """Return sealed in the scratch space, with the mask added to or removed from its body."""
+    context, scratch, _ = buffers
+    end = NONCE_BYTES + copy_bytes(sealed[:-tag_bytes], scratch[NONCE_BYTES:])
+    if mask_cipher:
+        copy_bytes(sealed[-tag_bytes:], scratch)
+        copy_bytes(context[tag_bytes:NONCE_BYTES], scratch[tag_bytes:])
+        encrypt_gcm(mask_cipher, scratch[: end + FULL_TAG_BYTES], NONCE_BYTES, context[-4:])
+    return scratch[NONCE_BYTES : end + copy_bytes(sealed[-tag_bytes:], scratch[end:])]
+
+
+@kernel
+def decrypt_upload(
+    cipher: int, mask_cipher: int, tag_bytes: int, sealed: Bytes, buffers: Buffers
+) -> int:
+    """Write the body to the output. Return its size, or 0 if sealed is not authentic."""
+    context, _, body = buffers
+    if len(sealed) <= tag_bytes:
+        return 0
+    unmasked = _apply_mask(mask_cipher, tag_bytes, sealed, buffers)
+    destination = context[NONCE_BYTES:_DESTINATION_END]
+    is_valid = decrypt_ccm(cipher, context, destination, unmasked, body, context[-4:], tag_bytes)
+    return (len(sealed) - tag_bytes) * is_valid
+
+
+@kernel
+def encrypt_upload(
+    cipher: int, mask_cipher: int, tag_bytes: int, body: Bytes, buffers: Buffers
+) -> int:
+    """Write the ciphertext and the tag to the output, and return their size."""
+    context, _, output = buffers
+    sealed, destination = output[: len(body) + tag_bytes], context[NONCE_BYTES:_DESTINATION_END]
+    encrypt_ccm(cipher, context, destination, body, sealed, context[-4:])
+    return copy_bytes(_apply_mask(mask_cipher, tag_bytes, sealed, buffers), sealed)

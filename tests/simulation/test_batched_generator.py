@@ -1,0 +1,129 @@
+"""generator = "batched" against the production agents, and on a real cluster."""
+
+import json
+
+import pyarrow.parquet as pq
+import pytest
+
+from polefuse.codec.bundle import load_bundle
+from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.errors import InputError
+from polefuse.evaluation.records import RecordBuffer
+from polefuse.pole.views import ViewMonitor
+from polefuse.simulation import pole_fleet
+from polefuse.simulation.batched.fleet import BatchedFleet
+from polefuse.simulation.batched.shared_world import TrackedViewRing, group_sectors
+from polefuse.simulation.preparation import create_world
+from polefuse.simulation.radio.datagrams import LOST_NS, concatenate_datagrams
+from polefuse.simulation.recording.datagrams import DatagramRecorder
+from polefuse.simulation.scenario import RebootPoles
+from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.virtual.contexts import build_virtual_contexts
+from polefuse.simulation.virtual.sector_simulation import SectorSimulation
+from polefuse.wire.hello import parse_hello
+from tests.support.commands import assert_safety_promises, run_command
+
+STEP_NS = 20 * MILLISECOND_NS
+
+
+def play_production_agents(context, monkeypatch):
+    """Return the downlink and the uplink of a virtual run."""
+    logs = []
+    # As on real poles, the views are ready at their capture time.
+    monkeypatch.setattr(pole_fleet, "_SUBMIT_LEAD_NS", 0)
+    monkeypatch.setattr(pole_fleet, "_SUBMIT_WINDOW_NS", 0)
+    monkeypatch.setattr(DatagramRecorder, "record_datagrams", lambda _, *log: logs.append(log))
+    world = create_world(context.scenario, 0)
+    SectorSimulation(context, world, RecordBuffer()).run_until(context.end_ns)
+    monkeypatch.undo()
+    return [concatenate_datagrams(batches) for batches in zip(*logs, strict=True)]
+
+
+def play_batched_poles(context, downlink, end_ns):
+    """Return the uplink with which the batched poles answer downlink."""
+    world, pole_count = create_world(context.scenario, 0), context.layout.pole_count
+    ring = TrackedViewRing(pole_count, context.bundle.token_width)
+    monitors = [ViewMonitor(context.bundle) for _ in range(pole_count)]
+    fleet, uplink = BatchedFleet(context, context.power_on_ns, ring.read_views), []
+    arrivals_ns = downlink.table["delivered_ns"]
+    for time_ns in range(context.power_on_ns + 1, end_ns, STEP_NS):
+        if time_ns > context.start_ns - FRAME_PERIOD_NS and time_ns % FRAME_PERIOD_NS == 1:
+            ring.write_frame(monitors, world.advance_frame().list_views())
+        is_due = (time_ns - STEP_NS <= arrivals_ns) & (arrivals_ns < time_ns)
+        fleet.receive_datagrams(downlink.select_rows(is_due.nonzero()[0]))
+        uplink.append(fleet.take_datagrams(time_ns))
+    return concatenate_datagrams(list(filter(None, uplink)))
+
+
+def list_sent(uplink, end_ns):
+    rows = zip(uplink.table.tolist(), uplink.list_payloads(), strict=True)
+    return {(*row[:3], payload) for row, payload in rows if row[2] < end_ns}
+
+
+@pytest.mark.parametrize(
+    "document",
+    [
+        {},
+        {"site": {"budget_mbit_s": 0.16}, "sensors": {"profile": "field"}},
+        {"model": {"bundle": "dense"}, "site": {"budget_mbit_s": 1}},
+        {"planner": {"policy": "sector_top_k"}, "site": {"budget_mbit_s": 0.3}},
+        {
+            "events": [
+                {"kind": "degrade_poles", "mode": "blind", "at_s": 0.5},
+                {"kind": "set_budget", "budget_mbit_s": 0.3, "at_s": 0.3},
+            ]
+        },
+        {"events": [{"kind": "reboot_poles", "at_s": 0.21}]},
+    ],
+    ids=["default", "small budget", "dense", "named tokens", "events", "reboot"],
+)
+def test_poles_send_the_datagrams_of_the_production_agents(document, monkeypatch):
+    site = {"intersections": 4, **document.get("site", {})}
+    scenario = parse_scenario(document | {"site": site, "duration_s": 3})
+    (context,) = build_virtual_contexts(scenario, load_bundle(scenario.model.bundle))
+    downlink, expected_uplink = play_production_agents(context, monkeypatch)
+    assert (downlink.table["delivered_ns"] == LOST_NS).any()
+    end_ns = expected_uplink.table["sent_ns"].max() - FRAME_PERIOD_NS
+    expected = list_sent(expected_uplink, end_ns)
+    actual = list_sent(play_batched_poles(context, downlink, end_ns + STEP_NS), end_ns)
+    assert 0 < sum(parse_hello(item[-1]) is not None for item in expected) < len(expected) / 2
+    if scenario.has_event(RebootPoles):  # The shared tracker keeps its token indices.
+        actual, expected = ({item[:3] for item in sent} for sent in (actual, expected))
+    assert actual == expected
+
+
+def test_only_sectors_with_equal_size_and_traffic_share_a_world():
+    scenario = parse_scenario(
+        {
+            "site": {"intersections": 15, "intersections_per_sector": 2},
+            "traffic": {"sector_mean_objects": [40, 5]},
+            "events": [{"kind": "bus_herd", "sector": 2}],
+        }
+    )
+    assert group_sectors(scenario, range(8)) == [[0, 4, 6], [1, 3, 5], [2], [7]]
+    counts = [
+        len(create_world(scenario, key).advance_frame().truth_objects["id"]) for key in (0, 1)
+    ]
+    assert counts[0] > 3 * counts[1]
+
+
+def test_slow_sensors_are_refused():
+    with pytest.raises(InputError, match="frame_rate_hz"):
+        parse_scenario({"generator": "batched", "sensors": {"frame_rate_hz": 5}})
+
+
+@pytest.mark.processes
+def test_promises_hold_through_faults_and_every_sector_is_scored(tmp_path):
+    events = [
+        '{kind="partition_node", node=0, at_s=0.5, duration_s=1}',
+        '{kind="stall_subscribers", at_s=1, duration_s=0.5}',
+        '{kind="set_budget", budget_mbit_s=0.1, at_s=2}',
+    ]
+    settings = ["generator=batched", "duration_s=4", f"events=[{','.join(events)}]"]
+    settings += ["site.intersections=5", "site.intersections_per_sector=2"]
+    run_command("run", *(f"--set={item}" for item in settings), "--output", tmp_path)
+    assert_safety_promises(tmp_path, expected_count=200)
+    for name in ("objects", "truth_objects"):
+        intersections = pq.read_table(tmp_path / "records" / name)["intersection"]
+        assert sorted(intersections.unique().to_pylist()) == list(range(5))
+    assert json.loads((tmp_path / "report.json").read_text())["object_errors"]["false_per_100"] < 10
