@@ -217,8 +217,11 @@ def check_bodies(history: History) -> Iterator[Violation]:
         if not all(isinstance(flag, bool) for flag in flags):
             yield Violation("result flags", f"{detail}: is_incomplete and is_alarm are {flags}")
         if area := body.get("unobserved_area_m"):
-            has_area = any(area.values())
-            if has_area != body["is_incomplete"] or (body["impaired_poles"] and not has_area):
+            has_area = bool(area["vehicles"] or area["pedestrians"])
+            # No pole of the simulated world declares a field of view.
+            is_provisional = has_area and not (body["is_incomplete"] or body["impaired_poles"])
+            is_flag_right = has_area if body["is_incomplete"] else not body["impaired_poles"]
+            if area.get("is_provisional", False) != is_provisional or not is_flag_right:
                 yield Violation("P7 unobserved area", detail)
         is_malformed = body["abstain_reason"] not in ABSTAIN_REASONS or body["objects"]
         if body["status"] == "abstain" and is_malformed:

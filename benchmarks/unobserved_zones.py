@@ -2,7 +2,8 @@
 
 Each intersection has a zone on both approach lanes of each leg, 12 m from the stop line, and one on
 each corner. The coverage maps have --learning-s to learn before the cut. The table also gives the
-share of road users that results miss, inside and outside their unobserved area.
+share of road users that results miss, inside and outside their unobserved area, and mean sizes per
+result. no_activity_s is 0, so the shares include the zones that would call only after that timeout.
 """
 
 import argparse
@@ -10,6 +11,7 @@ import contextlib
 import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 
@@ -17,7 +19,9 @@ from polefuse.adapters.detectors import ControllerSettings, DetectorBank, Zone
 from polefuse.constants import FRAME_PERIOD_S, FRAMES_PER_SECOND, SCORED_RADIUS_M
 from polefuse.evaluation.reading import open_directory
 from polefuse.results.coverage import ImpairmentReason
-from polefuse.results.schema import Result, UnobservedArea
+from polefuse.results.rendering import render_result
+from polefuse.results.schema import UnobservedArea, parse_result
+from polefuse.sector.pipeline import SectorPipeline
 from polefuse.simulation.preparation import load_inputs
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.scenario_file import parse_scenario
@@ -26,7 +30,9 @@ from polefuse.simulation.world.traffic.roads import LANE_WIDTH_M, PAVEMENT_RANGE
 
 PATTERNS = ("none", "one_per_intersection", "random")
 REASONS = (*(item.name.lower() for item in ImpairmentReason), "no pole")
+SIZES = ("rectangles", "stored bytes", "JSON bytes")
 SETTLING_S, MEASURED_S = 8, 20
+INTERSECTION_COUNT = 25
 ZONE_LENGTH_M = 12
 MATCH_DISTANCE_M = 2
 
@@ -49,20 +55,28 @@ def list_zones() -> list[Zone]:
     return zones
 
 
-def play_scenario(arguments: argparse.Namespace, pattern: str, output_directory: Path) -> None:
+def play_scenario(arguments: argparse.Namespace, pattern: str, output_directory: Path) -> dict:
+    """Return the packed outcomes by frame, since the records lack complete results' areas."""
     cut = {"kind": "cut_poles", "pattern": pattern, "fraction": 0.25, "at_s": arguments.learning_s}
     scenario = parse_scenario(
         {
             "seed": arguments.seed,
             "duration_s": arguments.learning_s + SETTLING_S + MEASURED_S,
-            "site": {"intersections": 25, "budget_mbit_s": arguments.budget_mbit_s},
+            "site": {"intersections": INTERSECTION_COUNT, "budget_mbit_s": arguments.budget_mbit_s},
             "sensors": {"profile": "field", "camera_field_deg": arguments.camera_field_deg},
             "events": [] if pattern == "none" else [cut],
         }
     )
     run = VirtualRun(scenario, load_inputs(scenario), output_directory, process_count=1)
-    with contextlib.closing(run):
+    outcomes, fuse_frame = {}, SectorPipeline.fuse_frame
+
+    def record_outcome(pipeline, collection, *rest):
+        outcomes[collection.frame] = fuse_frame(pipeline, collection, *rest)
+        return outcomes[collection.frame]
+
+    with contextlib.closing(run), mock.patch.object(SectorPipeline, "fuse_frame", record_outcome):
         run.play_scenario(ProgressDisplay(is_quiet=True))
+    return outcomes
 
 
 def read_rows(datasets: dict, name: str, frames: range) -> dict[tuple[int, int], list[dict]]:
@@ -87,35 +101,29 @@ def count_misses(counts: Counter, users: list[dict], objects: list[dict], area: 
             counts[f"missed {side}"] += not (distances_m < MATCH_DISTANCE_M).any()
 
 
-def count_zones(output_directory: Path) -> Counter:
+def count_zones(output_directory: Path, outcomes: dict[int, bytes]) -> Counter:
     datasets, zones, counts = open_directory(output_directory), list_zones(), Counter()
     end_frame = int(datasets["frames"].to_table()["frame"].to_numpy().max()) + 1
     frames = range(end_frame - (MEASURED_S + 2) * FRAMES_PER_SECOND, end_frame)
-    deliveries, incomplete, truth, objects = (
-        read_rows(datasets, name, frames)
-        for name in ("deliveries", "incomplete_results", "truth_objects", "objects")
-    )
-    for intersection in sorted({key for key, _ in deliveries}):
-        bank = DetectorBank(ControllerSettings(intersection, "controller", "private", zones))
+    truth, objects = (read_rows(datasets, name, frames) for name in ("truth_objects", "objects"))
+    for intersection in range(INTERSECTION_COUNT):
+        settings = ControllerSettings(intersection, "controller", "private", zones, no_activity_s=0)
+        bank = DetectorBank(settings)
         for frame in frames:
-            key, time_s, area = (
-                (intersection, frame),
-                frame * FRAME_PERIOD_S,
-                UnobservedArea([], []),
-            )
-            for row in incomplete[key]:
-                area = UnobservedArea(row["vehicle_area_m"], row["pedestrian_area_m"])
-                counts.update(set(row["impairment_reasons"]) or ["no pole"])
-            status = deliveries[key][0]["status"]
-            result = Result(*key, 100 * frame, status, None, 0, [], [], [], "", None, [], area)
-            bank.add_result(result, time_s, time_s)
+            key, time_s = (intersection, frame), frame * FRAME_PERIOD_S
+            result = parse_result(text := render_result(outcomes[frame], frame, intersection))
+            bank.add_result(result, result.capture_time_ms / 1000, time_s)
             if frame < end_frame - MEASURED_S * FRAMES_PER_SECOND:
                 continue
             counts.update(["outcomes", *(zone.kind for zone in zones)])
             counts.update(f"calling {zones[i].kind}" for i in bank.list_fail_safe_zones(time_s))
-            counts["incomplete"] += bool(incomplete[key])
-            counts["rectangles"] += len(area.vehicles) + len(area.pedestrians)
-            if status == "result":
+            counts["stored bytes"] += len(outcomes[frame]) / INTERSECTION_COUNT
+            counts["JSON bytes"] += len(text)
+            if result.is_incomplete:
+                reasons = {item.reason for item in result.impaired_poles} or ["no pole"]
+                counts.update(["incomplete", *reasons])
+            if area := result.unobserved_area_m:
+                counts["rectangles"] += len(area.vehicles) + len(area.pedestrians)
                 count_misses(counts, truth[key], objects[key], area)
     return counts
 
@@ -135,15 +143,15 @@ def main() -> None:
         "Missed where observed": ("missed observed", "observed"),
         "Missed where unobserved": ("missed unobserved", "unobserved"),
     }
-    print("| Cut |", " | ".join(ratios), "| Rectangles per incomplete result | Reasons |")
+    print("| Cut |", " | ".join(ratios), "| Rectangles | Stored B | JSON B | Reasons |")
     for pattern in arguments.patterns:
         with tempfile.TemporaryDirectory() as directory:
-            play_scenario(arguments, pattern, Path(directory))
-            counts = count_zones(Path(directory))
+            outcomes = play_scenario(arguments, pattern, Path(directory))
+            counts = count_zones(Path(directory), outcomes)
         shares = [f"{counts[part] / max(counts[whole], 1):.1%}" for part, whole in ratios.values()]
-        rectangle_count = counts["rectangles"] / max(counts["incomplete"], 1)
+        means = [f"{counts[name] / counts['outcomes']:.0f}" for name in SIZES]
         reasons = ", ".join(f"{name} {counts[name]}" for name in REASONS if counts[name])
-        cells = [pattern, *shares, f"{rectangle_count:.0f}", reasons]
+        cells = [pattern, *shares, *means, reasons]
         print("|", " | ".join(cells), "|", flush=True)
 
 

@@ -1,11 +1,17 @@
 """P7: a result names the poles that it lacks, and the area that nobody observed."""
 
+import cmath
+
 import numpy as np
 import pytest
 
 from polefuse.adapters.detectors import ControllerSettings, DetectorBank, Zone
+from polefuse.config.site import HELLO_WIRE_BYTES
+from polefuse.constants import IP_UDP_HEADER_BYTES
 from polefuse.results.rendering import render_result
-from polefuse.results.schema import ImpairedPole, parse_result
+from polefuse.results.schema import ImpairedPole, UnobservedArea, parse_result
+from polefuse.wire.field_of_view import parse_fragment
+from polefuse.wire.hello import parse_hello
 from tests.support.pole.detectors import (
     Detector,
     DetectorCluster,
@@ -52,8 +58,8 @@ def run_results(cluster, frame_count):
     return [result for result in results if result.status == "result"]
 
 
-def list_unobserved_zones(result):
-    bank = DetectorBank(ControllerSettings(0, "controller", "private", ZONES))
+def list_unobserved_zones(result, **settings):
+    bank = DetectorBank(ControllerSettings(0, "controller", "private", ZONES, **settings))
     bank.add_result(result, result.capture_time_ms / 1000, 0)
     return bank.list_fail_safe_zones(0)
 
@@ -189,3 +195,98 @@ def test_after_a_restart_of_all_nodes_coverage_is_learned_again():
     assert list_unobserved_zones(results[0]) == [WEST_LANE, EAST_LANE, KERB]
     assert_nothing_is_overclaimed(results)
     assert_only_pole_1_is_missing(results[-10:])
+
+
+EAST_HALF_M = (-60j, 60 - 60j, 60 + 60j, 60j)
+WEST_HALF_M = tuple(-point for point in EAST_HALF_M)
+CIRCLE_M = tuple(cmath.rect(70, cmath.pi * index / 6) for index in range(12))
+
+
+def start_declaring_cluster(*fields_m, **options):
+    """The road is empty, so nothing is learned from traffic."""
+    detectors = [[Detector(list_nothing, field_of_view_m=field_m)] for field_m in fields_m]
+    cluster = DetectorCluster(detectors, **options)
+    cluster.run_frames(200)
+    return cluster
+
+
+def assert_only_the_west_is_unobserved(results):
+    assert results
+    for result in results:
+        assert not result.is_incomplete and result.impaired_poles == []
+        assert result.unobserved_area_m == UnobservedArea(*2 * [[(-42, -42, 0, 42)]])
+        assert list_unobserved_zones(result) == [WEST_LANE]
+
+
+def test_area_in_which_working_poles_have_seen_nobody_is_provisionally_unobserved():
+    cluster = DetectorCluster(4 * [[Detector(list_eastern_cars)]])
+    result = run_results(cluster, 60)[-1]
+    assert not result.is_incomplete and result.unobserved_area_m.is_provisional
+    assert list_unobserved_zones(result) == []
+    assert list_unobserved_zones(result, no_activity_s=0) == [WEST_LANE, KERB]
+
+
+def test_area_that_no_sensor_faces_is_unobserved_also_after_a_takeover():
+    cluster = start_declaring_cluster(*4 * [EAST_HALF_M])
+    assert_only_the_west_is_unobserved(run_results(cluster, 10))
+    del cluster.replicas[cluster.owner_node]
+    assert_only_the_west_is_unobserved(run_results(cluster, 30))
+
+
+def test_poles_declare_again_after_a_restart_of_all_nodes():
+    cluster = start_declaring_cluster(*4 * [EAST_HALF_M])
+    cluster.replicas.clear()
+    cluster.run_frames(30)
+    for node, disk in list(cluster.disks.items()):
+        cluster.start_replica(node, disk=disk)
+    results = run_results(cluster, 200)
+    assert all(WEST_LANE in list_unobserved_zones(item, no_activity_s=0) for item in results)
+    assert_only_the_west_is_unobserved(results[-10:])
+
+
+def test_declared_fields_cover_for_a_silent_pole_without_any_traffic():
+    cluster = start_declaring_cluster(EAST_HALF_M, WEST_HALF_M, EAST_HALF_M, EAST_HALF_M)
+    cut_poles(cluster, 0)
+    result = run_results(cluster, 20)[-1]
+    assert result.impaired_poles == [ImpairedPole(0, "silent")] and not result.is_incomplete
+    assert result.unobserved_area_m == UnobservedArea([], [])
+    cut_poles(cluster, 0, 1)
+    result = run_results(cluster, 20)[-1]
+    assert result.is_incomplete and list_unobserved_zones(result) == [WEST_LANE]
+
+
+def test_traffic_refutes_the_declaration_of_an_occluded_sensor():
+    scenes = list_eastern_cars, list_all_users, list_nothing, list_nothing
+    cluster = DetectorCluster([[Detector(scene, field_of_view_m=CIRCLE_M)] for scene in scenes])
+    cluster.run_frames(100)
+    cut_poles(cluster, 1)
+    cluster.run_frames(30)
+    assert_only_pole_1_is_missing(run_results(cluster, 10))
+
+
+def test_changed_and_missing_declarations_take_effect():
+    cluster = start_declaring_cluster(*3 * [EAST_HALF_M], CIRCLE_M)
+    assert run_results(cluster, 1)[-1].unobserved_area_m == UnobservedArea([], [])
+    cluster.detectors[3] = [Detector(list_nothing, field_of_view_m=EAST_HALF_M)]
+    assert_only_the_west_is_unobserved(run_results(cluster, 100)[-5:])
+    cluster.detectors[3].append(Detector(list_nothing, name="radar"))
+    area = run_results(cluster, 100)[-1].unobserved_area_m
+    assert area == UnobservedArea(*2 * [[(-42, -42, 0, 42)]], is_provisional=True)
+
+
+def test_lost_fragments_are_repeated_within_the_standing_grant():
+    cluster = DetectorCluster(4 * [[Detector(list_nothing)]], budget_mbit_s=0.01)
+    random = np.random.default_rng(0)
+    cluster.filter_uplink = lambda item: (
+        None if parse_fragment(item.datagram) and random.random() < 0.3 else RADIO_DELAY_NS
+    )
+    cluster.detectors = 4 * [[Detector(list_nothing, field_of_view_m=EAST_HALF_M)]]
+    assert_only_the_west_is_unobserved(run_results(cluster, 1500)[-5:])
+    fragments = [item for item in cluster.uplink if parse_fragment(item.datagram)]
+    layout, period = cluster.settings.layout, cluster.settings.sector.hello_period
+    slots = [(item.pole, layout.get_frame(item.sent_ns)) for item in fragments]
+    assert all(sum(slot) % period == 0 for slot in slots)
+    assert all(len(item.datagram) + IP_UDP_HEADER_BYTES <= HELLO_WIRE_BYTES for item in fragments)
+    hellos = [item for item in cluster.uplink if parse_hello(item.datagram)]
+    slots += [(item.pole, layout.get_frame(item.sent_ns)) for item in hellos]
+    assert len(set(slots)) == len(slots)

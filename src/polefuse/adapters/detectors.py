@@ -25,6 +25,8 @@ GroupBits = dict[tuple[DetectorKind, int], int]
 _DETECTORS_PER_GROUP: Final = 8
 # Results cover this range, so a zone outside it would never place a call.
 _MAX_RANGE_M: Final = 40.0
+# A zone with more than this share in a provisional area has had no traffic of its own.
+_MIN_PROVISIONAL_SHARE: Final = 0.5
 _CORNERS: Final = np.array([1 + 1j, -1 + 1j, -1 - 1j, 1 - 1j]) / 2  # in lengths and widths
 
 
@@ -53,6 +55,7 @@ class ControllerSettings(Record, frozen=True):
     port: Port = 161
     min_score: Annotated[float, Meta(ge=0, le=1)] = 0.3
     fail_safe_s: Annotated[float, Meta(ge=0.5, le=10)] = 1.0
+    no_activity_s: Annotated[float, Meta(ge=0, le=86_400)] = 300.0
 
     @property
     def address(self) -> str:
@@ -102,17 +105,15 @@ class _ZoneShape:
         self._bounds_m = self._polygon.bounds
         shapely.prepare(self._polygon)
 
-    def is_overlapped(self, rectangles: Iterable[Rectangle]) -> bool:
-        """Return whether one of rectangles shares more than an edge with the zone."""
+    def compute_covered_share(self, rectangles: Iterable[Rectangle]) -> float:
+        """Return the share of the zone's area in rectangles, which do not overlap."""
         west_m, south_m, east_m, north_m = self._bounds_m
-        return any(
-            west < east_m
-            and east > west_m
-            and south < north_m
-            and north > south_m
-            and shapely.clip_by_rect(self._polygon, west, south, east, north).area > 0
+        area_m2 = sum(
+            shapely.clip_by_rect(self._polygon, west, south, east, north).area
             for west, south, east, north in rectangles
+            if west < east_m and east > west_m and south < north_m and north > south_m
         )
+        return float(area_m2 / self._polygon.area)
 
     def is_occupied(self, objects: Iterable[DetectedObject]) -> bool:
         """Return whether a footprint overlaps the zone. Cheap tests come first."""
@@ -158,7 +159,9 @@ class DetectorBank:
         self._held_calls: dict[tuple[tuple[DetectorKind, int], int], float] = {}
         self._valid_until_s = [-math.inf] * len(settings.zones)
         self._area = UnobservedArea([], [])
-        self._unobserved: set[int] = set()  # the zones that overlap _area
+        self._unobserved: set[int] = set()  # the zones that _area hides
+        # By zone: when the results began to show that no sensor is known to face it.
+        self._unverified_since_s: dict[int, float] = {}
 
     def add_result(self, result: Result, unix_s: float, monotonic_s: float) -> None:
         """Update the occupancy, which is valid until fail_safe_s after result's capture.
@@ -168,7 +171,7 @@ class DetectorBank:
         """
         if result.status != "result":
             return
-        zones, unobserved = self._settings.zones, self._find_unobserved_zones(result)
+        zones, unobserved = self._settings.zones, self._find_unobserved_zones(result, monotonic_s)
         valid_until_s = monotonic_s + self._settings.fail_safe_s - compute_age_s(result, unix_s)
         groups = _group_by_kind(select_objects(result, self._settings.min_score))
         self._occupied &= unobserved
@@ -207,15 +210,23 @@ class DetectorBank:
         called = self._occupied.union(self.list_fail_safe_zones(monotonic_s))
         return _compute_group_bits(self._settings.zones, called)
 
-    def _find_unobserved_zones(self, result: Result) -> set[int]:
-        if (area := result.get_unobserved_area()) != self._area:
+    def _find_unobserved_zones(self, result: Result, monotonic_s: float) -> set[int]:
+        """A provisional area may only lack traffic, so it counts after no_activity_s."""
+        area, since_s = result.get_unobserved_area(), self._unverified_since_s
+        if area != self._area:
             rectangles = {"vehicle": area.vehicles, "pedestrian": area.pedestrians}
-            self._area, self._unobserved = (
-                area,
-                {
-                    index
-                    for index, zone in enumerate(self._settings.zones)
-                    if self._shapes[index].is_overlapped(rectangles[zone.kind])
-                },
-            )
-        return self._unobserved
+            min_share = _MIN_PROVISIONAL_SHARE * area.is_provisional
+            self._area, self._unobserved = area, set()
+            for index, zone in enumerate(self._settings.zones):
+                if self._shapes[index].compute_covered_share(rectangles[zone.kind]) <= min_share:
+                    since_s.pop(index, None)
+                    continue
+                self._unobserved.add(index)
+                if area.is_provisional:
+                    since_s.setdefault(index, monotonic_s)
+                elif not result.is_incomplete:
+                    since_s[index] = -math.inf  # It still holds while a pole declares anew.
+        if not area.is_provisional:
+            return self._unobserved
+        latest_s = monotonic_s - self._settings.no_activity_s
+        return {index for index in self._unobserved if since_s[index] <= latest_s}

@@ -42,15 +42,15 @@ class IntersectionTopics:
         objects = []
         if message := self._encoder.build_message(result, centre):
             objects.append(Message(f"{self._prefix}/sdsm", msgspec.json.encode(message), False))
-        area = result.get_unobserved_area()
-        if len(select_objects(result, self._min_score)) > MAX_OBJECT_COUNT:
-            area = UnobservedArea([WHOLE_AREA_M], [WHOLE_AREA_M])
         if result.status != "result":
             return self._set_status(result.status)
-        if not (area.vehicles or area.pedestrians):
-            return objects + self._set_status("result")
+        area, is_incomplete = result.get_unobserved_area(), result.is_incomplete
+        if len(select_objects(result, self._min_score)) > MAX_OBJECT_COUNT:
+            area, is_incomplete = UnobservedArea([WHOLE_AREA_M], [WHOLE_AREA_M]), True
         coverage = {"impaired_poles": result.impaired_poles or [], "unobserved_area_m": area}
-        return self._set_coverage(coverage) + self._set_status("incomplete") + objects
+        if is_incomplete:
+            return self._set_coverage(coverage) + self._set_status("incomplete") + objects
+        return objects + self._set_coverage(coverage) + self._set_status("result")
 
     def expire_status(self, monotonic_s: float) -> list[Message]:
         """Return the messages that withdraw the status, if the newest result is too old by now."""

@@ -44,7 +44,9 @@ _SCHEMA: Final = pa.schema(
         "model_hash": pa.string(),
         "is_incomplete": pa.bool_(),
         "impaired_poles": pa.list_(pa.struct({"pole": pa.int32(), "reason": pa.string()})),
-        "unobserved_area_m": pa.struct({"vehicles": _RECTANGLES, "pedestrians": _RECTANGLES}),
+        "unobserved_area_m": pa.struct(
+            {"vehicles": _RECTANGLES, "pedestrians": _RECTANGLES, "is_provisional": pa.bool_()}
+        ),
         "survey_status": pa.string(),
     }
 )

@@ -16,6 +16,7 @@ from polefuse.constants import (
 )
 from polefuse.planner.hints import skips_frame
 from polefuse.pole.clock import ClockReading, PoleClock
+from polefuse.pole.declaration import DeclarationSender
 from polefuse.pole.encoder import EncoderOutput
 from polefuse.pole.hello_schedule import HelloSchedule, SentHello
 from polefuse.pole.images import PoleView, retain_pending_tokens, take_view
@@ -34,6 +35,7 @@ from polefuse.wire.downlink import (
     parse_downlink_header,
 )
 from polefuse.wire.drops import DropReason
+from polefuse.wire.field_of_view import seal_fragment
 from polefuse.wire.grant import Grant, parse_grant
 from polefuse.wire.hello import (
     BUNDLE_FINGERPRINT_BYTES,
@@ -113,6 +115,7 @@ class PoleAgent:
         self._builders: dict[int, UploadBuilder] = {}  # by bundle tag
         self._preferred_hashes: tuple[str, ...] = ()
         self._revisions = RevisionFilter()
+        self._declarations = DeclarationSender(self._pole)
         self._long_tag_end_frame = 0
         self._granted_mask = 0  # bit i: newest_granted_frame - i has been granted
         self._unspent_grants: dict[int, _UnspentGrant] = {}
@@ -298,6 +301,8 @@ class PoleAgent:
         if not (is_past_middle and self._hellos.claim_slot(frame, is_verified, is_attached)):
             return []
         node = self._hellos.select_node(frame, self.replicas)
+        if is_attached and (fragments := self._poll_fragment(has_hello=node is not None)):
+            return fragments
         if node is None:
             return []
         self._hellos.record_hello(frame, SentHello(node, time_ns - self.clock.offset_ns))
@@ -314,6 +319,13 @@ class PoleAgent:
             self.extra_header_bytes > 0,
         )
         return [(node, seal_hello(self._boots[0].key, hello, node))]
+
+    def _poll_fragment(self, has_hello: bool) -> list[tuple[int, bytes]]:
+        self._declarations.set_fields(self.views.list_fields_of_view())
+        if (claimed := self._declarations.claim_slot(has_hello, len(self.replicas))) is None:
+            return []
+        (index, fragment), boot = claimed, self._boots[0]
+        return [(self.replicas[index].node, seal_fragment(boot.key, boot.boot_id, fragment))]
 
     def _spend_grant(
         self, builder: UploadBuilder, frame: int, source: PoleView, grant: Grant

@@ -40,6 +40,7 @@ class Line(msgspec.Struct, forbid_unknown_fields=True):
     latency_s: Annotated[float, msgspec.Meta(ge=0, le=10)] | None = None
     image_index: int | None = None  # changes with each image
     sensor: str = DEFAULT_SENSOR
+    field_of_view_m: list[Any] | dict[str, Any] | None = None  # None: as before
 
     def __post_init__(self) -> None:
         if self.time_s is not None and self.latency_s is not None:

@@ -26,6 +26,7 @@ from polefuse.codec.sensor_calibration import (
 )
 from polefuse.constants import BUS, SECOND_NS, TOKENS_PER_POLE
 from polefuse.errors import InputError
+from polefuse.pole.declaration import convert_field_of_view
 from polefuse.pole.detection_lines import Line, convert_boxes, resembles_image
 from polefuse.pole.encoder import (
     DEFAULT_SENSOR,
@@ -36,6 +37,7 @@ from polefuse.pole.encoder import (
     SensorOutput,
 )
 from polefuse.pole.labels import UNKNOWN_LABEL_WARNING, Role, get_label, select_road_users
+from polefuse.wire.field_of_view import FieldOfView
 from polefuse.wire.long_range import MAX_LONG_RANGE_M
 
 _LOG_INTERVAL_S: Final = 10.0
@@ -117,6 +119,7 @@ class DetectionEncoder:
         self._invalid_sensors: dict[str, tuple[bool, int]] = {}
         self._stamping_sensors: set[str] = set()  # their lines have stated a time
         self._image_indices: dict[str, int | None] = {}  # of each sensor's newest image
+        self._fields_m: dict[str, FieldOfView] = {}  # by sensor
         self._log_times_s: dict[str, float] = {}  # by message format
         self._fitted_sensors: dict[str, NoView] = {}  # their output before their first image
         self.set_bundle(bundle)
@@ -147,6 +150,15 @@ class DetectionEncoder:
             self._store_image(None, capture_ns, sensor)
             raise
 
+    def set_field_of_view(self, field_of_view_m: object, sensor: str = DEFAULT_SENSOR) -> None:
+        """Declare where sensor detects road users, from its next image on.
+
+        field_of_view_m is a pole-local polygon, or maps `vehicles` and `pedestrians` to one each.
+        """
+        field_m, sensor = convert_field_of_view(field_of_view_m), _normalize_name(sensor)
+        if sensor in self._fields_m or len(self._fields_m) <= MAX_SENSORS_PER_POLE:
+            self._fields_m[sensor] = field_m
+
     def read_lines(self, lines: Iterable[bytes]) -> None:
         """Submit one image per line of JSON. An invalid line is logged and skipped."""
         for number, text in enumerate(lines, start=1):
@@ -176,7 +188,10 @@ class DetectionEncoder:
             else:
                 image = calibrate_image(settings, self._pole, item)
                 view = _encode_image(settings, self._object_log_odds, image)
-                outputs[sensor] = view._replace(is_clock_unknown=sensor in self._stamping_sensors)
+                outputs[sensor] = view._replace(
+                    is_clock_unknown=sensor in self._stamping_sensors,
+                    field_of_view_m=self._fields_m.get(sensor),
+                )
         if outputs.keys() <= {DEFAULT_SENSOR}:
             return outputs.get(DEFAULT_SENSOR, NoView.BLIND)
         return outputs
@@ -199,6 +214,12 @@ class DetectionEncoder:
 
     def _store_line(self, line: Line) -> None:
         sensor = _normalize_name(line.sensor)
+        if line.field_of_view_m is not None:
+            try:
+                self.set_field_of_view(line.field_of_view_m, sensor)
+            except InputError:
+                self._record_invalid_image(sensor)
+                raise
         index = None if line.detections is None else line.image_index
         if index is None or index != self._image_indices.get(sensor):
             is_stamped = line.time_s is not None

@@ -7,6 +7,8 @@ from typing import Final, NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.wire.field_of_view import FieldOfView
+
 DEFAULT_SENSOR: Final = "camera"
 MAX_SENSORS_PER_POLE: Final = 8
 
@@ -21,6 +23,7 @@ class EncodedFrame(NamedTuple):
     capture_ns: int | None = None
     is_truncated: bool = False  # likely objects were left out, because all tokens are in use
     is_clock_unknown: bool = False  # capture_ns may be from a correct clock instead of the pole's
+    field_of_view_m: FieldOfView | None = None  # None: the service learns it from traffic
 
 
 class NoView(Enum):

@@ -25,6 +25,7 @@ from polefuse.constants import (
 from polefuse.errors import InputError
 from polefuse.pole.agent import ENCODER_TIMEOUT_NS, PoleAgent
 from polefuse.pole.clock import ClockReading
+from polefuse.pole.declaration import convert_field_of_view
 from polefuse.pole.encoder import EncodedFrame, Encoder, EncoderOutput, NoView, SensorOutput
 from polefuse.pole.installation import Installation
 from polefuse.pole.replica_directory import Endpoint, ReplicaDirectory
@@ -103,6 +104,8 @@ def _convert_view(output: SensorOutput, bundle: ModelBundle) -> SensorOutput:
     if not isinstance(output, EncodedFrame):
         name = type(output).__name__
         raise InputError(f"encode_frame returned {name}, expected EncodedFrame or NoView")
+    field = output.field_of_view_m
+    field = None if field is None else convert_field_of_view(field)
     try:
         with np.errstate(over="ignore"):
             encoded = EncodedFrame(
@@ -112,6 +115,7 @@ def _convert_view(output: SensorOutput, bundle: ModelBundle) -> SensorOutput:
                 None if output.capture_ns is None else int(output.capture_ns),
                 bool(output.is_truncated),
                 bool(output.is_clock_unknown),
+                field,
             )
     except (TypeError, ValueError, OverflowError) as error:
         raise InputError(f"encode_frame returned a field of the wrong type: {error}") from None

@@ -21,6 +21,7 @@ from polefuse.pole.encoder import (
 from polefuse.pole.images import Image, PoleView, combine_images
 from polefuse.pole.sensor_clock import SensorClock
 from polefuse.pole.tracker import TokenTracker, TrackedView, is_finite
+from polefuse.wire.field_of_view import FieldOfView
 from polefuse.wire.view_code import MAX_VIEW_AGE_NS, ViewState
 
 _FLOAT16_EXPONENT_MASK: Final = 0x7C00  # all set in infinity and NaN
@@ -47,6 +48,7 @@ class EncoderFailure(NamedTuple):
 class _Sensor:
     source: Image | ViewState = ViewState.OUTDATED  # its newest image, or why it has none
     image: Image | None = None  # outlives a failure, after which it may be repeated
+    field_of_view_m: FieldOfView | None = None  # of its newest view
     failure_cause: str = ""  # of ViewState.ENCODER_ERROR
     clock: SensorClock = field(default_factory=SensorClock)
 
@@ -123,7 +125,7 @@ class ViewMonitor:
         has_changed = self._sensors is not previous_sensors
         for name, sensor in self._sensors.items():
             if isinstance(item := outputs.get(name, NoView.NO_NEW_IMAGE), EncodedFrame):
-                arrival_ns = max(frame_ns, time_ns)
+                arrival_ns, sensor.field_of_view_m = max(frame_ns, time_ns), item.field_of_view_m
                 has_changed |= self._add_view(sensor, item, frame_ns, wall_error_ns, arrival_ns)
             elif isinstance(item, EncoderFailure):
                 sensor.record_failure(item.cause)
@@ -137,8 +139,15 @@ class ViewMonitor:
 
     def discard_image(self) -> None:
         """Forget the newest images, whose ages are unknown after a step of the clock."""
-        self._sensors = {name: _Sensor() for name in self._sensors}
+        self._sensors = {
+            name: _Sensor(field_of_view_m=item.field_of_view_m)
+            for name, item in self._sensors.items()
+        }
         self.newest = PoleView((ViewState.OUTDATED,) * len(self._sensors), None)
+
+    def list_fields_of_view(self) -> list[FieldOfView | None]:
+        """Return what each sensor has declared."""
+        return [sensor.field_of_view_m for sensor in self._sensors.values()]
 
     def describe_fault(self, time_ns: int) -> str | None:
         """Return why sensors cannot see at time_ns, or None if all can."""

@@ -10,6 +10,8 @@ WHOLE_AREA_M: Final[Rectangle] = (-250, -250, 250, 250)
 # The bits of a rectangle's user mask. Cyclists count as vehicles.
 VEHICLE_BIT, PEDESTRIAN_BIT = 1, 2
 ALL_USERS_MASK: Final = VEHICLE_BIT | PEDESTRIAN_BIT
+# Also in a user mask: the rectangle is unobserved only in that no traffic has been seen there yet.
+PROVISIONAL_BIT: Final = 4
 
 
 class SurveyStatus(IntEnum):

@@ -171,7 +171,7 @@ def _copy_impairments(impairments: ImpairmentTable, results: Rows, rows: Rows) -
 def _copy_rectangles(area: AreaTable, results: Rows, rows: Rows) -> int:
     """Fill rows and the results' rectangle_count, skipping abstains. Return the row count.
 
-    Afterwards, a result is incomplete exactly if it has a rectangle.
+    Afterwards, every incomplete result has a rectangle.
     """
     row_count = 0
     for result_index, result in enumerate(results):
@@ -186,7 +186,8 @@ def _copy_rectangles(area: AreaTable, results: Rows, rows: Rows) -> int:
                 row["west_m"], row["south_m"], row["east_m"], row["north_m"] = WHOLE_AREA_M
                 row["user_mask"] = ALL_USERS_MASK
             row_count += 1
-        result["rectangle_count"], result["incomplete_flag"] = count, count > 0
+        result["rectangle_count"] = count
+        result["incomplete_flag"] *= result["has_coverage"]
     return row_count
 
 

@@ -22,7 +22,13 @@ from polefuse.results.chunks import (
     encode_text,
     write_text,
 )
-from polefuse.results.coverage import PEDESTRIAN_BIT, VEHICLE_BIT, ImpairmentReason, SurveyStatus
+from polefuse.results.coverage import (
+    PEDESTRIAN_BIT,
+    PROVISIONAL_BIT,
+    VEHICLE_BIT,
+    ImpairmentReason,
+    SurveyStatus,
+)
 from polefuse.results.row_types import OutcomeRows, Rows, Tables
 from polefuse.results.rows import decode_all_tables, parse_header
 from polefuse.results.tables import (
@@ -89,6 +95,7 @@ _REASON_BY_INDEX: Final = _build_text_table(
 )
 _VEHICLE_AREA: Final = encode_text('],"unobserved_area_m":{"vehicles":[')
 _PEDESTRIAN_AREA: Final = encode_text('],"pedestrians":[')
+_PROVISIONAL_END: Final = encode_text('],"is_provisional":true}')
 _HAZARDS: Final = encode_text('],"hazards":[')
 _A_ID: Final = encode_text('{"a_id":')
 _B_ID: Final = encode_text(',"b_id":')
@@ -267,6 +274,8 @@ def _write_coverage(buffer: Text, end: int, impairments: Rows, rectangles: Rows)
         end = _write_table_text(buffer, end, _REASON_BY_INDEX, np.uint64(row["reason"]))
     end = _write_area(buffer, write_text(buffer, end, _VEHICLE_AREA), rectangles, VEHICLE_BIT)
     end = _write_area(buffer, write_text(buffer, end, _PEDESTRIAN_AREA), rectangles, PEDESTRIAN_BIT)
+    if len(rectangles) and rectangles[0]["user_mask"] & PROVISIONAL_BIT:
+        return write_text(buffer, end, _PROVISIONAL_END)
     return write_text(buffer, end, _ARRAY_AND_OBJECT_END)
 
 

@@ -10,7 +10,13 @@ from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Se
 from typing import Any, Final
 
 from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MILLISECOND_NS
-from polefuse.results.coverage import PEDESTRIAN_BIT, VEHICLE_BIT, ImpairmentReason, SurveyStatus
+from polefuse.results.coverage import (
+    PEDESTRIAN_BIT,
+    PROVISIONAL_BIT,
+    VEHICLE_BIT,
+    ImpairmentReason,
+    SurveyStatus,
+)
 from polefuse.results.row_types import ROW_DTYPES
 from polefuse.results.schema import (
     DetectedObject,
@@ -121,6 +127,7 @@ def _parse_tables(record: bytes) -> Result:
     area = UnobservedArea(
         [row[:4] for row in rectangles if row[4] & VEHICLE_BIT],
         [row[:4] for row in rectangles if row[4] & PEDESTRIAN_BIT],
+        bool(rectangles and rectangles[0][4] & PROVISIONAL_BIT),
     )
     if offset != len(record):
         raise ValueError(f"record of frame {frame} has {len(record)} bytes, expected {offset}")

@@ -51,11 +51,13 @@ class ImpairedPole(msgspec.Struct, frozen=True, gc=False):
     reason: str
 
 
-class UnobservedArea(msgspec.Struct, frozen=True, gc=False):
+class UnobservedArea(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """Where a result may lack road users, as rectangles: west, south, east and north in metres."""
 
     vehicles: list[Rectangle]  # including cyclists
     pedestrians: list[Rectangle]
+    # All poles work, and some have declared no field of view: they may see into the rectangles.
+    is_provisional: bool = False
 
 
 class Result(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
@@ -71,7 +73,7 @@ class Result(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     hazards: list[Hazard]
     tokens: list[PoleTokens]
     model_hash: str
-    # Whether objects may be missing; None if version 0.1 saved the result.
+    # Whether a fault may hide objects; None if version 0.1 saved the result.
     is_incomplete: bool | None = None
     # These are None in an abstain, and in a result that version 0.3 or earlier saved.
     impaired_poles: list[ImpairedPole] | None = None

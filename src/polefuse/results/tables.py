@@ -113,7 +113,7 @@ class SectorOutcome(NamedTuple):
     objects: ObjectTable
     hazards: HazardTable
     tokens: TokenTable
-    # [intersection], objects may be missing: in its unobserved rectangles, or anywhere without any.
+    # [intersection], a fault may hide objects: in its unobserved rectangles, or else anywhere.
     is_incomplete: NDArray[np.bool_]
     impairments: ImpairmentTable
     unobserved: AreaTable

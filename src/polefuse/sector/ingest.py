@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.sector.collection import FrameCollection
+from polefuse.sector.coverage.declarations import DeclarationTable
 from polefuse.sector.datagram_batch import ENTRY_HEADER_BYTES, Address, unpack_entry
 from polefuse.sector.downlink import Downlink
 from polefuse.sector.relay import RelayMessage
@@ -20,6 +21,7 @@ from polefuse.sector.upload_opening import (
 )
 from polefuse.storage.values import NO_FRAME
 from polefuse.wire.drops import DropReason
+from polefuse.wire.field_of_view import Fragment, parse_fragment, verify_fragment
 from polefuse.wire.hello import Hello, parse_foreign_hello, parse_hello, verify_hello
 from polefuse.wire.sizes import UPLOAD_HEADER_BYTES
 from polefuse.wire.upload import (
@@ -60,6 +62,7 @@ class Ingest:
         self.collections: dict[int, FrameCollection] = {}
         self.open_collections: list[FrameCollection] = []
         self.gets_uploads = True
+        self.declarations = DeclarationTable()
         self._receiving_frame = NO_FRAME  # the newest that names this replica
         self._direct_hellos: list[Hello] = []
         self.relayed_batches_ns: dict[int, int] = {}
@@ -186,10 +189,20 @@ class Ingest:
         if log := buffer[:log_bytes].tobytes():
             collection.add_direct_log(log)
 
+    def _receive_fragment(self, datagram: bytes, fragment: Fragment) -> DropReason | None:
+        if (session := self._sessions.by_pole.get(fragment.pole)) is None:
+            return DropReason.UNKNOWN_POLE
+        if not verify_fragment(session.key, session.boot_id, datagram, fragment):
+            return DropReason.UNAUTHENTICATED
+        is_current = self.declarations.add_fragment(session.boot_id, fragment)
+        return None if is_current else DropReason.REPLAYED
+
     def _receive_hello(
         self, arrival_ns: int, time_ns: int, datagram: bytes, address: Address
     ) -> DropReason | None:
         if (hello := parse_hello(datagram)) is None:
+            if fragment := parse_fragment(datagram):
+                return self._receive_fragment(datagram, fragment)
             if foreign := parse_foreign_hello(datagram):
                 self._sessions.record_foreign_version(*foreign)
             return DropReason.MALFORMED

@@ -289,6 +289,8 @@ class FrameProposer:
             pipeline.views.set_duplicate_poles(
                 self._sessions.list_duplicate_poles(collection.frame)
             )
+            declarations = self._ingest.declarations.collect_declarations(self._sessions.by_pole)
+            pipeline.coverage_maps.set_declarations(declarations)
             outcome = pipeline.fuse_frame(collection, grants, reason)
             self.outcomes.record_proposal(collection.frame, self._pipeline_settings)
         else:

@@ -32,6 +32,7 @@ class Detector(NamedTuple):
     noise_m: float = 0.1
     has_own_clock: bool = False  # which is right, even if the pole's is not
     score: float = 0.9
+    field_of_view_m: tuple | None = None  # a polygon, as complex positions from the centre
 
 
 def build_cars(speed_m_s=13.0, spacing_m=35.0):
@@ -120,14 +121,22 @@ class DetectorCluster(Cluster):
                     skew_ns = 0 if item.has_own_clock else self.pole_skews_ns.get(pole, 0)
                     line = {"sensor": item.name, "detections": detections}
                     line["time_s"] = (START_NS + skew_ns) / SECOND_NS + image_s
+                    if item.field_of_view_m:
+                        points_m = [self._localize(pole, point) for point in item.field_of_view_m]
+                        line["field_of_view_m"] = [[point.real, point.imag] for point in points_m]
                     self.encoders[pole].read_lines([json.dumps(line).encode()])
         return self.encoders[pole].encode_frame(self.frame)
+
+    def _localize(self, pole, position_m):
+        layout = self.world.layout
+        offset_m = position_m - complex(*layout.pole_xy_m[pole] - layout.intersection_xy_m[0])
+        return offset_m * cmath.rect(1, -layout.pole_heading_rad[pole])
 
     def _detect_user(self, pole, detector, user):
         layout = self.world.layout
         offset_m = user.position_m - complex(*layout.pole_xy_m[pole] - layout.intersection_xy_m[0])
         errors = self._random.normal(0, detector.noise_m, 3)
-        local_m = offset_m * cmath.rect(1, -layout.pole_heading_rad[pole]) + complex(*errors[:2])
+        local_m = self._localize(pole, user.position_m) + complex(*errors[:2])
         detection = {"x_m": local_m.real, "y_m": local_m.imag, "score": detector.score}
         if "radar" in detector.name:
             speed_m_s = (user.velocity_m_s * offset_m.conjugate()).real / abs(offset_m)

@@ -5,20 +5,25 @@ mask of the poles that reported that road user. Masks keep the correlation betwe
 detection rate per pole would lose: two poles that each see the same half do not cover a cell.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import MAX_POLES_PER_INTERSECTION, SCORED_RADIUS_M
-from polefuse.jit import internal_kernel
-from polefuse.results.coverage import ALL_USERS_MASK, PEDESTRIAN_BIT, VEHICLE_BIT
+from polefuse.jit import internal_kernel, kernel
+from polefuse.results.coverage import ALL_USERS_MASK, PEDESTRIAN_BIT, VEHICLE_BIT, WHOLE_AREA_M
 
 CELL_SIZE_M: Final = 2
 _HALF_WIDTH_M: Final = CELL_SIZE_M * (int(SCORED_RADIUS_M) // CELL_SIZE_M + 1)
 _SIDE_COUNT: Final = 2 * _HALF_WIDTH_M // CELL_SIZE_M
 VEHICLE_LAYER, PEDESTRIAN_LAYER = range(2)
 MAP_SHAPE: Final = (2, _SIDE_COUNT, _SIDE_COUNT)  # layer, row from the south, column from the west
+_AXIS_M: Final = CELL_SIZE_M * (np.arange(_SIDE_COUNT) + 0.5) - _HALF_WIDTH_M
+CELL_CENTRES_M: Final = _AXIS_M + 1j * _AXIS_M[:, None]  # [row, column]
+# While all poles work, traffic vouches for blocks of this many cells a side, to keep results short.
+_BLOCK_CELL_COUNT: Final = 3
+assert _SIDE_COUNT % _BLOCK_CELL_COUNT == 0
 NO_CELL: Final = -1
 _HISTORY_LENGTH: Final = 8
 assert MAX_POLES_PER_INTERSECTION <= 8, "a mask has one byte"
@@ -30,6 +35,14 @@ _MIN_OWN_COUNT: Final = 2
 MAX_RECTANGLE_COUNT: Final = 512
 
 Cells = NDArray[np.uint64]
+
+
+class PoleMasks(NamedTuple):
+    """Sets of an intersection's poles."""
+
+    working: int
+    undeclared: int  # the working ones with a sensor that has declared no field of view
+    impaired: int
 
 
 @internal_kernel
@@ -76,66 +89,105 @@ def add_observation(history: np.uint64, pole_mask: np.uint64, impaired_mask: int
 
 
 @internal_kernel
-def _count_cells(cells: Cells, working_mask: int, counts: NDArray[np.int16]) -> None:
-    """Set counts [2, row + 2, column + 2]: the observations of each cell, and the missed ones."""
+def _count_cells(cells: Cells, poles: PoleMasks, counts: NDArray[np.int16]) -> None:
+    """Set counts [3, row + 2, column + 2]: all observations, the missed and the undeclared ones."""
     for row in range(_SIDE_COUNT):
         for column in range(_SIDE_COUNT):
-            count = count_observations(cells[row, column], 0xFF)
+            history = cells[row, column]
+            count = count_observations(history, 0xFF)
             counts[0, row + 1, column + 1] = count
-            counts[1, row + 1, column + 1] = count - count_observations(
-                cells[row, column], working_mask
-            )
+            counts[1, row + 1, column + 1] = count - count_observations(history, poles.working)
+            counts[2, row + 1, column + 1] = count_observations(history, poles.undeclared)
 
 
 @internal_kernel
-def _assess_cell(counts: NDArray[np.int16], row: int, column: int) -> tuple[bool, bool]:
+def _assess_cell(
+    counts: NDArray[np.int16], row: int, column: int, is_faced: bool
+) -> tuple[bool, bool]:
     """Return whether there are observations in or around a cell, and whether it is covered."""
-    total_count = missed_count = 0
+    total_count = missed_count = undeclared_count = 0
     for near_row in range(row, row + 3):
         for near_column in range(column, column + 3):
             total_count += counts[0, near_row, near_column]
             missed_count += counts[1, near_row, near_column]
+            undeclared_count += counts[2, near_row, near_column]
     own_count, own_missed_count = counts[0, row + 1, column + 1], counts[1, row + 1, column + 1]
     is_hole = own_count >= _MIN_OWN_COUNT and 2 * own_missed_count > own_count
-    is_covered = total_count > 0 and missed_count <= _MAX_MISSED_SHARE * total_count
-    return total_count > 0, is_covered and not is_hole
+    is_refuted = is_hole or missed_count > _MAX_MISSED_SHARE * total_count
+    return total_count > 0, (is_faced or undeclared_count > 0) and not is_refuted
 
 
-@internal_kernel
-def mark_unobserved_cells(
-    cells: Cells, working_mask: int, counts: NDArray[np.int16], user_masks: NDArray[np.uint8]
+@kernel
+def _mark_cells_with_fault(
+    cells: Cells, faced_masks: NDArray[np.uint8], poles: PoleMasks, user_masks: NDArray[np.uint8]
 ) -> None:
-    """Set user_masks [row, column] to the users whom the working poles are not known to see.
-
-    counts [layer, 2, row + 2, column + 2] is scratch space with a border of zeros.
-    """
-    _count_cells(cells[VEHICLE_LAYER], working_mask, counts[VEHICLE_LAYER])
-    _count_cells(cells[PEDESTRIAN_LAYER], working_mask, counts[PEDESTRIAN_LAYER])
+    counts = np.zeros((2, 3, _SIDE_COUNT + 2, _SIDE_COUNT + 2), np.int16)
+    vehicles, pedestrians = counts[VEHICLE_LAYER], counts[PEDESTRIAN_LAYER]
+    _count_cells(cells[VEHICLE_LAYER], poles, vehicles)
+    _count_cells(cells[PEDESTRIAN_LAYER], poles, pedestrians)
     for row in range(_SIDE_COUNT):
         for column in range(_SIDE_COUNT):
-            has_vehicles, sees_vehicles = _assess_cell(counts[VEHICLE_LAYER], row, column)
-            _, sees_pedestrians = _assess_cell(counts[PEDESTRIAN_LAYER], row, column)
+            is_faced = faced_masks[VEHICLE_LAYER, row, column] & poles.working != 0
+            has_vehicles, sees_vehicles = _assess_cell(vehicles, row, column, is_faced)
+            _, sees_pedestrians = _assess_cell(pedestrians, row, column, False)
             # A sensor that detects a pedestrian also detects a car there, but not the reverse.
             sees_vehicles |= sees_pedestrians and not has_vehicles
+            if faced_masks[PEDESTRIAN_LAYER, row, column] & poles.working:
+                _, sees_pedestrians = _assess_cell(pedestrians, row, column, True)
             seen_mask = sees_vehicles * VEHICLE_BIT | sees_pedestrians * PEDESTRIAN_BIT
             user_masks[row, column] = ALL_USERS_MASK - seen_mask
 
 
 @internal_kernel
-def extract_rectangles(user_masks: NDArray[np.uint8], rectangles: NDArray[np.int16]) -> int:
-    """Move the marked cells of user_masks to rectangles [MAX_RECTANGLE_COUNT, 5]; count those.
+def _mark_cells_without_fault(
+    cells: Cells, faced_masks: NDArray[np.uint8], poles: PoleMasks, user_masks: NDArray[np.uint8]
+) -> None:
+    """Nothing that was recorded is missed now, so one observation vouches for its block."""
+    undeclared_bits = _EACH_BYTE * np.uint64(poles.undeclared)
+    for south in range(0, _SIDE_COUNT, _BLOCK_CELL_COUNT):
+        for west in range(0, _SIDE_COUNT, _BLOCK_CELL_COUNT):
+            block_mask = ALL_USERS_MASK
+            for row in range(south, south + _BLOCK_CELL_COUNT):
+                for column in range(west, west + _BLOCK_CELL_COUNT):
+                    if cells[VEHICLE_LAYER, row, column] & undeclared_bits:
+                        block_mask &= PEDESTRIAN_BIT
+                    if cells[PEDESTRIAN_LAYER, row, column] & undeclared_bits:
+                        block_mask = 0
+            for row in range(south, south + _BLOCK_CELL_COUNT):
+                for column in range(west, west + _BLOCK_CELL_COUNT):
+                    sees_vehicles = faced_masks[VEHICLE_LAYER, row, column] & poles.working != 0
+                    sees_pedestrians = (
+                        faced_masks[PEDESTRIAN_LAYER, row, column] & poles.working != 0
+                    )
+                    seen_mask = sees_vehicles * VEHICLE_BIT | sees_pedestrians * PEDESTRIAN_BIT
+                    user_masks[row, column] = block_mask & ~seen_mask
 
-    A row holds west, south, east and north in metres, and the user mask. The rectangles of one kind
-    of user do not overlap. If they do not fit, the result is 0.
+
+@kernel
+def find_unobserved_area(
+    cells: Cells, faced_masks: NDArray[np.uint8], poles: PoleMasks, rectangles: NDArray[np.int16]
+) -> int:
+    """Fill rectangles [MAX_RECTANGLE_COUNT, 5] with what no working pole is known to see.
+
+    faced_masks [MAP_SHAPE] holds the poles that declare each cell. A row of rectangles holds west,
+    south, east and north in metres, and the user mask. Those of one kind of user do not overlap.
+    Return their count.
     """
-    count = 0
+    user_masks, count = np.empty((_SIDE_COUNT, _SIDE_COUNT), np.uint8), 0
+    if poles.impaired:
+        _mark_cells_with_fault(cells, faced_masks, poles, user_masks)
+    else:
+        _mark_cells_without_fault(cells, faced_masks, poles, user_masks)
     for user_bit in (VEHICLE_BIT, PEDESTRIAN_BIT):
         for south in range(_SIDE_COUNT):
             for west in range(_SIDE_COUNT):
                 if not user_masks[south, west] & user_bit:
                     continue
                 if count == MAX_RECTANGLE_COUNT:
-                    return 0
+                    for index, edge_m in enumerate(WHOLE_AREA_M):
+                        rectangles[0, index] = edge_m
+                    rectangles[0, 4] = ALL_USERS_MASK
+                    return 1
                 east, north = _take_rectangle(user_masks, user_bit, west, south)
                 for index, edge in enumerate((west, south, east, north)):
                     rectangles[count, index] = edge * CELL_SIZE_M - _HALF_WIDTH_M

@@ -13,21 +13,25 @@ from polefuse.fusion.interface import Coverage, FusedFrame
 from polefuse.jit import kernel
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.value import Records
-from polefuse.results.coverage import ImpairmentReason
+from polefuse.results.coverage import PROVISIONAL_BIT, ImpairmentReason
 from polefuse.results.tables import AreaTable, ImpairmentTable
+from polefuse.sector.coverage.declarations import find_faced_cells
 from polefuse.sector.coverage.grid import (
     MAP_SHAPE,
     MAX_RECTANGLE_COUNT,
     Cells,
+    PoleMasks,
     count_observations,
-    extract_rectangles,
-    mark_unobserved_cells,
+    find_unobserved_area,
 )
 from polefuse.sector.coverage.impairments import NOT_IMPAIRED, Reasons
 from polefuse.sector.coverage.learning import create_trails, observe_frame
+from polefuse.wire.field_of_view import Declaration
 
-# While the same poles are impaired, an area follows its map at this period.
+# While the same poles work, an area follows its map at this period.
 _REFRESH_FRAMES: Final = 10
+# Each takes about 0.3 ms, and a new owner has those of all its poles to apply.
+_MAX_DECLARATIONS_PER_FRAME: Final = 8
 # A map is valid for poses that differ by less than this from those under which it was learned.
 _POSE_TOLERANCES: Final = (0.5, 0.25, 0.25, 0.01)  # pole ID, x_m, y_m, heading_rad
 _EXCLUDED, _DOUBTFUL = int(ImpairmentReason.EXCLUDED), int(ImpairmentReason.DOUBTFUL)
@@ -36,6 +40,7 @@ _AREA: Final = np.dtype(
     [
         ("frame", "i8"),
         ("working_mask", "i8"),
+        ("declared_mask", "i8"),  # the poles whose sensors have all declared their fields
         ("count", "i8"),
         ("rectangles", "i2", (MAX_RECTANGLE_COUNT, 5)),
     ]
@@ -68,6 +73,7 @@ def _merge_cells(cells: Cells, others: Cells, is_newer: bool) -> bool:
 @kernel
 def _build_tables(
     maps: Cells,
+    faced_masks: NDArray[np.uint8],
     areas: Records,
     frame: int,
     poles: tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64], Reasons],
@@ -88,24 +94,31 @@ def _build_tables(
             if rows[pole] == row and reasons[pole] != NOT_IMPAIRED:
                 listed_poles[pole_offsets[row + 1]] = pole
                 pole_offsets[row + 1] += 1
-        if impaired_masks[row] and working_masks[row] and not is_incomplete[row]:
+        working_mask = working_masks[row]
+        if working_mask and not is_incomplete[row]:
             is_stale = (frame + row) // _REFRESH_FRAMES != (area["frame"] + row) // _REFRESH_FRAMES
-            if is_stale or area["working_mask"] != working_masks[row]:
-                side_count = MAP_SHAPE[1]
-                counts = np.zeros((2, 2, side_count + 2, side_count + 2), np.int16)
-                user_masks = np.empty((side_count, side_count), np.uint8)
-                mark_unobserved_cells(maps[row], working_masks[row], counts, user_masks)
-                area["count"] = extract_rectangles(user_masks, area["rectangles"])
-                area["frame"], area["working_mask"] = frame, working_masks[row]
+            if is_stale or area["working_mask"] != working_mask:
+                undeclared_mask = working_mask & ~area["declared_mask"]
+                area["count"] = find_unobserved_area(
+                    maps[row],
+                    faced_masks[row],
+                    PoleMasks(working_mask, undeclared_mask, impaired_masks[row]),
+                    area["rectangles"],
+                )
+                area["frame"], area["working_mask"] = frame, working_mask
             offsets[row + 1] += area["count"]
-        is_incomplete[row] |= impaired_masks[row] > 0
+        has_gap = (offsets[row + 1] > offsets[row]) | (working_mask == 0)
+        is_incomplete[row] |= (impaired_masks[row] > 0) & has_gap
     table = AreaTable(
         offsets, np.empty((offsets[-1], 4), np.int16), np.empty(offsets[-1], np.uint8)
     )
     for row, area in enumerate(areas):
+        is_provisional = (
+            not impaired_masks[row] and working_masks[row] & ~area["declared_mask"] != 0
+        )
         for index in range(offsets[row], offsets[row + 1]):
             rectangle = area["rectangles"][index - offsets[row]]
-            table.user_masks[index] = rectangle[4]
+            table.user_masks[index] = rectangle[4] | is_provisional * PROVISIONAL_BIT
             for edge in range(4):
                 table.rectangles_m[index, edge] = rectangle[edge]
     count = pole_offsets[-1]
@@ -118,7 +131,7 @@ def _build_tables(
 
 
 class CoverageMaps:
-    """What the poles of each intersection have been seen to observe."""
+    """What the poles of each intersection declare, and have been seen, to observe."""
 
     def __init__(self, layout: SectorLayout) -> None:
         self._layout, rows = layout, layout.pole_intersection_rows
@@ -130,23 +143,47 @@ class CoverageMaps:
         self._maps = np.zeros((layout.intersection_count, *MAP_SHAPE), np.uint64)
         self._cells = self._maps.reshape(layout.intersection_count, np.prod(MAP_SHAPE))
         self._trails = create_trails(layout.intersection_count, rows, self._pole_bits)
+        self._faced_masks = np.zeros(self._maps.shape, np.uint8)
+        self._declarations: dict[int, Declaration] = {}  # by pole ID, as in _faced_masks
         self._areas = np.zeros(layout.intersection_count, _AREA)
         self._impaired_masks = np.zeros(layout.intersection_count, np.int64)
         self._row_cycle = itertools.cycle(range(layout.intersection_count))
         # By intersection ID. A standby keeps its layout until it proposes a frame of a newer one.
         self._other_snapshots: dict[int, MapSnapshot] = {}
 
+    def set_declarations(self, declarations: dict[int, Declaration]) -> None:
+        """Use declarations, which are by pole ID, from the next frame on."""
+        if declarations == self._declarations:
+            return
+        change_count = 0
+        for pole, pole_id in enumerate(self._layout.pole_ids.tolist()):
+            if (declaration := declarations.get(pole_id)) == self._declarations.get(pole_id):
+                continue
+            if (change_count := change_count + 1) > _MAX_DECLARATIONS_PER_FRAME:
+                return
+            self._apply_declaration(pole, declaration or Declaration())
+            self._declarations.pop(pole_id, None)
+            self._declarations |= {pole_id: declaration} if declaration else {}
+        self._declarations = dict(declarations)
+
     def build_tables(
         self, frame: int, reasons: Reasons, is_incomplete: NDArray[np.bool_]
     ) -> tuple[ImpairmentTable, AreaTable]:
         """Return the impaired poles and unobserved areas, and set is_incomplete for those poles.
 
+        A pole leaves it unset if the others cover everything.
         An intersection that is_incomplete already has no rectangles: objects may lack anywhere.
         """
         layout = self._layout
         poles = layout.pole_ids, layout.pole_intersection_rows, self._pole_bits, reasons
         return _build_tables(
-            self._maps, self._areas, frame, poles, is_incomplete, self._impaired_masks
+            self._maps,
+            self._faced_masks,
+            self._areas,
+            frame,
+            poles,
+            is_incomplete,
+            self._impaired_masks,
         )
 
     def observe_frame(
@@ -202,6 +239,14 @@ class CoverageMaps:
         for snapshot in predecessor._other_snapshots.values():
             if self._find_row(snapshot) is not None:
                 self.merge_snapshot(snapshot, is_newer=True)
+
+    def _apply_declaration(self, pole: int, declaration: Declaration) -> None:
+        row, bit = self._layout.pole_intersection_rows[pole], np.uint8(self._pole_bits[pole])
+        is_faced = find_faced_cells(declaration, *self._poses[pole, 1:])
+        self._faced_masks[row] = self._faced_masks[row] & ~bit | is_faced * bit
+        area = self._areas[row]
+        area["declared_mask"] = area["declared_mask"] & ~bit | declaration.is_complete * bit
+        area["working_mask"] = 0  # forces a refresh
 
     def _find_row(self, snapshot: MapSnapshot) -> int | None:
         row = self._rows.get(snapshot.intersection)
