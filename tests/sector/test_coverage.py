@@ -1,6 +1,7 @@
 """P7: a result names the poles that it lacks, and the area that nobody observed."""
 
 import cmath
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -276,10 +277,13 @@ def test_changed_and_missing_declarations_take_effect():
 
 def test_lost_fragments_are_repeated_within_the_standing_grant():
     cluster = DetectorCluster(4 * [[Detector(list_nothing)]], budget_mbit_s=0.01)
-    random = np.random.default_rng(0)
-    cluster.filter_uplink = lambda item: (
-        None if parse_fragment(item.datagram) and random.random() < 0.3 else RADIO_DELAY_NS
-    )
+    lost_counts = Counter()
+
+    def lose_first_round(item):
+        lost_counts[item.pole] += (is_fragment := parse_fragment(item.datagram) is not None)
+        return None if is_fragment and lost_counts[item.pole] <= 3 else RADIO_DELAY_NS
+
+    cluster.filter_uplink = lose_first_round
     cluster.detectors = 4 * [[Detector(list_nothing, field_of_view_m=EAST_HALF_M)]]
     assert_only_the_west_is_unobserved(run_results(cluster, 1500)[-5:])
     fragments = [item for item in cluster.uplink if parse_fragment(item.datagram)]
