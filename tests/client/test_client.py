@@ -162,6 +162,8 @@ def test_export_formats_hold_the_same_results_and_a_failure_leaves_no_file(tmp_p
     absent_fields = {"duplicate_of": None, "alternative_class": None}
     for result in expected:
         result["objects"] = [absent_fields | item for item in result["objects"]]
+        if area := result.get("unobserved_area_m"):
+            area.setdefault("is_provisional", None)
     assert pq.read_table(tmp_path / "a.parquet").to_pylist() == expected
     assert sorted(path.name for path in tmp_path.iterdir()) == ["a.jsonl", "a.parquet"]
 

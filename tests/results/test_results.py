@@ -107,14 +107,14 @@ def test_sector_abstain_has_unknown_evidence_age():
     assert (result.abstain_reason, result.evidence_age_ms) == ("outage", None)
 
 
-def test_result_is_incomplete_exactly_if_it_has_an_unobserved_area():
+def test_incomplete_result_without_an_area_has_the_whole_area_unobserved():
     outcome = build_outcome()
     has_area = outcome.is_incomplete
     is_flagged = np.arange(25) % 2 == 0
     lines = render_results(pack_outcome(outcome._replace(is_incomplete=is_flagged)), FRAME)
     for row, result in enumerate(map(parse_result, lines.values())):
-        assert result.is_incomplete == (result.unobserved_area_m != NO_AREA)
-        assert result.is_incomplete == (has_area[row] or is_flagged[row])
+        assert result.is_incomplete == is_flagged[row]
+        assert (result.unobserved_area_m != NO_AREA) == (has_area[row] or is_flagged[row])
         assert (result.unobserved_area_m == WHOLE_AREA) == (is_flagged[row] > has_area[row])
 
 

@@ -5,6 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from polefuse.results.coverage import PROVISIONAL_BIT
 from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.rendering import render_results
 from polefuse.results.row_records import iterate_records, parse_record
@@ -46,6 +47,18 @@ def test_damaged_record_is_rendered_or_raises_value_error(start, length, inserti
     except ValueError:
         return
     assert rendered.startswith(b'{"intersection":%d,' % parsed.intersection)
+
+
+def test_provisional_area_is_marked_in_json_and_in_records():
+    outcome = build_outcome()
+    outcome.is_incomplete[:] = False
+    outcome.unobserved.user_masks[:] |= PROVISIONAL_BIT
+    packed = pack_outcome(outcome)
+    results = list(map(parse_result, render_results(packed, FRAME).values()))
+    records = split_outcome(packed, FRAME).extract_contents().values()
+    assert [parse_record(record[4:]) for record in records] == results
+    flags = [item.unobserved_area_m.is_provisional for item in results if item.status == "result"]
+    assert sum(flags) > 0 and not all(flags)
 
 
 def test_rows_have_the_documented_layout_of_version_3():

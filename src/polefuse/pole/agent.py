@@ -301,7 +301,7 @@ class PoleAgent:
         if not (is_past_middle and self._hellos.claim_slot(frame, is_verified, is_attached)):
             return []
         node = self._hellos.select_node(frame, self.replicas)
-        if is_attached and (fragments := self._poll_fragment(has_hello=node is not None)):
+        if is_verified and (fragments := self._poll_fragment(has_hello=node is not None)):
             return fragments
         if node is None:
             return []
