@@ -14,6 +14,9 @@ PYTEST = env OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -q --dist loadgroup --no-loads
 TIER_PYTEST = $(PYTEST) --tier=$(TIER) --record-durations=runs/durations.json
 # The cluster tests have deadlines and mostly wait, so all other work runs at the lowest priority.
 NICE = nice -n 19
+# Modules are byte-compiled at their first import instead of at installation, since most are never
+# imported. Without that cache, each process would take seconds longer to start.
+unexport PYTHONDONTWRITEBYTECODE
 
 .PHONY: run test test-all unit-tests cluster-tests bounds-tests lint kernels install
 .PHONY: newest-python-kernels newest-python-tests
@@ -71,5 +74,5 @@ install: .venv/installed
 
 .venv/installed-base: pyproject.toml
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --editable .
+	$(BIN)/pip install --quiet --no-compile --editable .
 	touch $@

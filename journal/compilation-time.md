@@ -43,11 +43,30 @@ because a fork that outlived its node would keep the node's ports and the lock o
 ## Result
 
 With calibration's searches moved out of its kernel, `make run` from a fresh clone with empty caches took 4 min 15 s on two cores
-of a busy machine: 57 s to install, about 160 s to compile, and 35 s to run. The aim of three minutes is missed. Fusion's
-kernels compile in sequence in one process, and the pole agent's take 50 s. Splitting the first and shrinking the second are untried.
+of a busy machine: 57 s to install, about 160 s to compile, and 35 s to run. The aim of three minutes is missed.
 
 On Python 3.14 and 3.15 a starred tuple in a `for` statement builds a list, which an internal kernel cannot allocate. conda's
 interpreters also lack `os.memfd_create`, so the node calls the C library's.
+
+## A second look
+
+All kernels of a run take 280 CPU-seconds, half of them fusion's, so the two cores are already balanced and splitting fusion gains
+nothing there. The profile is flat: lowering 51 s, module passes 44, type inference 39, code generation 36, function passes 25, and
+printing IR 17. I guessed that functions are often compiled again for literal arguments, but such repeats take 16 s. No kernel takes over 6 s by itself.
+Only less compiled code, or a shorter installation, can reach the aim. `make run` therefore installs without byte-compiling, since it imports few of the modules.
+
+## Restarts
+
+Importing and loading the kernels took 3.5 s on a busy machine, and now takes 2.1.
+
+| Change | Own gain |
+|---|---|
+| The benchmark had run without cached bytecode, which no installed node does | About 0.5 s |
+| Hashing the sources compared `Path` objects 180,000 times, and read each file once per importer | About 0.3 s |
+| No garbage collection during imports | About 0.3 s |
+| A load no longer fills the compiler's registries | About 0.25 s and 8 MB. Numba still imports `scipy.linalg`, for 0.2 s, when it restores a kernel's environment |
+
+A node is then ready 2.6 to 3.1 s after its process starts, with three nodes sharing one core.
 
 ## Rejected
 

@@ -67,24 +67,28 @@ def _defer_garbage_collection() -> Iterator[None]:
 
 
 @functools.cache
-def _list_imported_paths(source_path: Path) -> list[Path]:
-    modules = _PACKAGE_IMPORT.findall(source_path.read_text(encoding="utf-8"))
+def _scan_source(source_path: str) -> tuple[bytes, list[str]]:
+    """Return the file's digest, and the paths of the polefuse modules that it imports."""
+    source = Path(source_path).read_text(encoding="utf-8")
+    modules = _PACKAGE_IMPORT.findall(source)
     paths = (_PACKAGE_DIRECTORY / f"{module.replace('.', '/')}.py" for module in modules)
-    return [path for path in paths if path.is_file()]
+    return hashlib.sha256(source.encode()).digest(), [str(path) for path in paths if path.is_file()]
 
 
 @functools.cache
-def _hash_sources(source_path: Path) -> str:
+def _hash_sources(source_path: str) -> str:
     """Hash source_path and every polefuse module that it imports, transitively."""
-    paths = [source_path]
+    paths, digest = [source_path], hashlib.sha256()
     for path in paths:
-        paths.extend(found for found in _list_imported_paths(path) if found not in paths)
-    return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()[:16]
+        source_digest, imported_paths = _scan_source(path)
+        digest.update(source_digest)
+        paths.extend(found for found in imported_paths if found not in paths)
+    return digest.hexdigest()[:16]
 
 
 def _compile_function(function: Function, inline: str) -> Function:
     # The machine code contains callees and constants from other files, which the hash covers.
-    source_hash = _hash_sources(Path(function.__code__.co_filename))
+    source_hash = _hash_sources(function.__code__.co_filename)
     options = {"nogil": True, "inline": inline, "pipeline_class": KernelCompiler}
     dispatcher = numba.njit(**options, **_OPTIONS)(function)
     cache = dispatcher._cache = KernelCache(function, _CACHE_DIRECTORY / source_hash)

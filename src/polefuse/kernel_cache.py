@@ -21,6 +21,7 @@ import numba
 import numpy as np
 from numba.core.caching import NullCache
 from numba.core.compiler import CompileResult
+from numba.core.runtime import rtsys
 from numba.core.serialize import dumps
 
 _CHECKSUM_BYTES: Final = hashlib.sha256().digest_size
@@ -33,12 +34,6 @@ _TOOLCHAIN: Final = (
 )
 
 
-@functools.cache
-def _load_runtime(target_context: Any) -> None:
-    """Register the native symbols to which cached machine code refers."""
-    target_context.refresh()
-
-
 class KernelCache(NullCache):  # type: ignore[misc]
     """The compiled forms of function. directory must be specific to the source that it uses."""
 
@@ -47,7 +42,8 @@ class KernelCache(NullCache):  # type: ignore[misc]
 
     def load_overload(self, signature: Any, target_context: Any) -> Any:
         """Return the CompileResult for signature, or None if it is absent or damaged."""
-        _load_runtime(target_context)
+        # Cached machine code needs only the allocator's symbols, not the compiler's registries.
+        rtsys.initialize(target_context)
         try:
             content = self._get_path(signature, target_context.codegen()).read_bytes()
         except OSError:

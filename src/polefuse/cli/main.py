@@ -1,9 +1,12 @@
 """Dispatch to the subcommands, importing only the one that is invoked."""
 
+import contextlib
+import gc
 import importlib
 import importlib.util
 import os
 import sys
+from collections.abc import Iterator
 from typing import Annotated
 
 import typer
@@ -79,12 +82,25 @@ def build_application(invoked_name: str | None) -> typer.Typer:
     return application
 
 
+@contextlib.contextmanager
+def _freeze_new_objects() -> Iterator[None]:
+    """Keep the garbage collector from visiting imported modules, which live until the exit."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()
+
+
 def main() -> None:
     """Run the polefuse command."""
     # Parallelism comes from processes; BLAS thread pools would compete with them for cores.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
-        build_application(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="polefuse")
+        with _freeze_new_objects():
+            application = build_application(sys.argv[1] if len(sys.argv) > 1 else None)
+        application(prog_name="polefuse")
     except InputError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2)
