@@ -20,3 +20,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} zones of controller {{ $labels.controller }} call constantly, because no working pole is known to observe them"
+      - alert: PolefuseControllerRefuses
+        expr: max by (intersection, controller) (polefuse_controller_refusals * polefuse_controller_writing) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.controller }} refuses priority requests or status polls"
+      - alert: PolefuseTransitFeedUnusable
+        expr: polefuse_transit_unreadable_feeds > 0 or (polefuse_transit_vehicles{known="position"} > 0 unless ignoring (known) polefuse_transit_vehicles{known="delay"} > 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The GTFS-realtime feeds of {{ $labels.instance }} are unreadable or give no delays, so buses do not request priority"

@@ -34,3 +34,19 @@ but makes a broker store results for absent subscribers, so the proof is an `UNS
 With one vectorized Shapely query per result, the process saturated its core. A bounding-box test before
 Shapely, together with uvloop, brought it to 90-98%; the two were not measured apart. About half of the
 rest is the client's parsing of every object and token, which the adapter could avoid by reading the rows.
+
+## Detector modes, and one state machine
+
+The adapter's timing lived in asyncio tasks, so it could not run against a simulated corridor in virtual time. `ControllerSession` now takes results, datagrams and
+the time, and returns datagrams. A failover scenario of 20 s takes about 0.1 s in it.
+
+Advance calls and dilemma-zone extension were first planned as modes. Both are presence zones that select vehicles by their arrival time, and a queue
+detector is one with a maximum speed, so there are only two modes. A phase hold would extend a green too, but a dead adapter would leave it set.
+
+Zones from the map created three new ways to fail unsafely:
+
+- An adapter that starts while no node answers would not know which detectors to call. It keeps a copy of the map on disk.
+- A group that leaves the map would keep its last calls, since the other writes restart the backup timer. It is written as zero until that is accepted.
+- One mistyped detector number would make the controller refuse the whole request, at once and without a restart. New groups go into a request of their own.
+
+The SDSM radius of a pedestrian was first written in centimetres, like a vehicle's size. J2735's definition says decimetres.

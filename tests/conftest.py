@@ -21,6 +21,7 @@ _CORE_WAIT_KEY = pytest.StashKey[float]()
 def host_directory(tmp_path_factory):
     """Keep the nodes' host state out of the user's home directory."""
     with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("STATE_DIRECTORY", str(tmp_path_factory.mktemp("state")))
         monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path_factory.mktemp("host")))
         yield
 

@@ -10,9 +10,9 @@ import pytest
 
 from benchmarks.controllers import HOST
 from polefuse import name_resolution
-from polefuse.adapters.detectors import ControllerSettings
+from polefuse.adapters.controller_file import ControllerSettings
 from polefuse.adapters.fleet import drive_controllers
-from polefuse.adapters.ntcip import DetectorActuator
+from polefuse.adapters.ntcip import ControllerDriver
 from polefuse.adapters.site_clock import SiteClock
 from tests.support.adapters.actuator import ZONES, build_settings, start_controller
 from tests.support.adapters.fixtures import build_client, build_object, build_result
@@ -23,14 +23,14 @@ from tests.support.server.peer_links import wait_until
 @contextlib.asynccontextmanager
 async def drive_controller(controller, host=HOST):
     """Yield the actuator and its queue of results, once the controller has an empty road."""
-    results, actuator = asyncio.Queue(), DetectorActuator(build_settings(controller, host))
+    results, actuator = asyncio.Queue(), ControllerDriver(build_settings(controller, host))
 
     async def generate_results():
         while True:
             yield await results.get()
 
     results.put_nowait(build_result([]))
-    task = asyncio.create_task(actuator.actuate_detectors(generate_results()))
+    task = asyncio.create_task(actuator.drive_controller(generate_results()))
     await wait_until(lambda: controller.calls[-1:] == [0])
     yield actuator, results
     task.cancel()

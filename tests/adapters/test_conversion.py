@@ -4,7 +4,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from polefuse.adapters.detectors import DetectorBank, load_controller_settings, load_controllers
+from polefuse.adapters.controller_file import load_controller_settings, load_controllers
+from polefuse.adapters.detectors import DetectorBank
 from polefuse.adapters.sdsm import SdsmEncoder
 from polefuse.config.topology import Centre
 from polefuse.errors import InputError
@@ -140,6 +141,10 @@ def test_sdsm_units_axes_and_object_ids():
         2950,  # 3 m/s east and 4 m/s north, although the body points east
     )
     assert (bus["posConfidence"]["pos"], pedestrian["objType"]) == ("a1m", "vru")
+    assert [item["detObjOptData"] for item in first["objects"]] == [
+        {"detVeh": {"size": {"width": 250, "length": 1200}, "vehicleClass": 50}},
+        {"detVRU": {"basicType": "aPEDESTRIAN", "radius": 3}},
+    ]
     assert bus["objectID"] != pedestrian["objectID"]
     assert (second["msgCnt"], second["objects"]) == (1, first["objects"][1:])
     assert encoder.build_message(build_result([]), Centre(0, 0)) is None

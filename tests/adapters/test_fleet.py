@@ -9,9 +9,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.controllers import HOST, start_mock_controllers
-from polefuse.adapters.detectors import ControllerSettings, Zone
+from polefuse.adapters.controller_file import ControllerSettings, Zone
 from polefuse.adapters.fleet import _build_application, drive_controllers
-from polefuse.adapters.snmp import encode_set_request, parse_response
+from polefuse.adapters.snmp import (
+    SET_REQUEST,
+    Message,
+    encode_bindings,
+    encode_message,
+    parse_message,
+)
 from polefuse.client import RequestError
 from tests.support.adapters.fixtures import build_client, build_result
 from tests.support.process_cluster import find_free_port
@@ -25,13 +31,13 @@ REMOVED_INTERSECTION = 2
 @settings(derandomize=True, max_examples=300, deadline=None)
 @given(st.integers(0, 2**31 - 1), st.integers(0, 40), st.integers(0, 3), st.binary(max_size=3))
 def test_damaged_response_is_parsed_or_raises_value_error(request_id, start, length, insertion):
-    request = encode_set_request(
-        "secret", request_id, {(1, 3, 1206, key): 255 for key in range(16)}
-    )
-    response = request.replace(b"\xa3", b"\xa2", 1)
-    assert parse_response(response) == (request_id, "", 0)
+    values = {(1, 3, 1206, key): 255 for key in range(16)} | {(1, 3): b"text", (1, 4): None}
+    message = Message(b"secret", SET_REQUEST, request_id, "", 0, encode_bindings(values))
+    response = encode_message(message)
+    assert parse_message(response) == message
+    assert message.decode_bindings() == values
     with contextlib.suppress(ValueError):
-        parse_response(response[:start] + insertion + response[start + length :])
+        parse_message(response[:start] + insertion + response[start + length :]).decode_bindings()
 
 
 async def generate_empty_road(intersection):

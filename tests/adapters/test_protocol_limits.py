@@ -9,9 +9,9 @@ import time
 
 import aiomqtt
 
-from polefuse.adapters.detectors import ControllerSettings, Zone
+from polefuse.adapters.controller_file import ControllerSettings, Zone
 from polefuse.adapters.mqtt import BridgeSettings, publish_results
-from polefuse.adapters.ntcip import DetectorActuator
+from polefuse.adapters.ntcip import ControllerDriver
 from tests.support.adapters.fixtures import (
     build_client,
     build_result,
@@ -126,7 +126,7 @@ def test_refused_write_names_the_detector_group(tmp_path, caplog):
 
     def write_calls(port):
         settings = ControllerSettings(0, HOST, "secret", zones, port)
-        asyncio.run(DetectorActuator(settings).actuate_detectors(generate_no_events()))
+        asyncio.run(ControllerDriver(settings).drive_controller(generate_no_events()))
         return "noSuchName" in caplog.text
 
     with run_snmp_agent(tmp_path) as port:
@@ -144,7 +144,7 @@ def test_requests_for_all_detectors_fit_the_minimum_snmp_message_size():
         agent.bind((HOST, 0))
         agent.settimeout(30)
         settings = ControllerSettings(0, HOST, "c" * 64, zones, agent.getsockname()[1])
-        asyncio.run(DetectorActuator(settings).actuate_detectors(generate_no_events()))
+        asyncio.run(ControllerDriver(settings).drive_controller(generate_no_events()))
         for _ in range(4):
             assert len(agent.recv(4096)) <= 484
 

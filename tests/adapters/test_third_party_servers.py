@@ -21,6 +21,7 @@ from tests.support.process_cluster import START_TIMEOUT_S, find_free_port, wait_
 pytestmark = pytest.mark.processes
 
 SDSM_DIRECTORY = Path(__file__).parents[3] / "shared/data/sdsm"
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 # Detector 1 covers the roads, and detector 2 a spot inside a block.
 ZONES = """
 zones = [
@@ -80,7 +81,7 @@ def receive_message(port, topic):
 def test_bridge_publishes_valid_sdsm_and_survives_a_broker_restart(cluster):
     port = find_free_port()
     with run_polefuse(
-        "mqtt", 0, "--broker", "127.0.0.1", "--port", port, "--format", "ode"
+        "mqtt", "Intersection 0", "--broker", "127.0.0.1", "--port", port, "--format", "ode"
     ) as bridge:
         with run_program("mosquitto", "-p", port):
             receive_message(port, "polefuse/0/sdsm")
@@ -114,3 +115,29 @@ def test_bridge_outlives_a_removed_intersection(cluster):
         wait_until(lambda: receive_message(port, "polefuse/1/status") == b"unavailable")
         receive_message(port, "polefuse/0/sdsm")
         assert bridge.poll() is None
+
+
+def test_named_controller_follows_the_map_and_fails_safe_without_any_node(cluster, tmp_path):
+    def read_bits():
+        command = f"snmpget -v1 -c private -Oqv 127.0.0.1:{port} {VEHICLE_GROUP_OID}"
+        return int(subprocess.run(command.split(), capture_output=True).stdout or -1)
+
+    def read_event_codes():
+        texts = (path.read_text() for path in tmp_path.glob("log/events/*.csv"))
+        return {line.split(",")[2] for text in texts for line in text.splitlines()}
+
+    port, path = find_free_port(), tmp_path / "controller.toml"
+    path.write_text(
+        f'intersection = "Intersection 0"\nhost = "127.0.0.1"\nport = {port}\ncommunity = "private"'
+    )
+    with run_polefuse("ntcip", path, "--log", tmp_path / "log") as adapter:
+        with run_polefuse("map", "set", EXAMPLES_DIRECTORY / "map.geojson") as command:
+            assert command.wait() == 0
+        with run_polefuse("simulate-controller", 0, "--port", port):
+            wait_until(lambda: {"1", "8", "10", "82", "81"} <= read_event_codes())
+            cluster.terminate()
+            cluster.wait()
+            adapter.kill()
+            wait_until(lambda: read_bits() == 0)  # The controller's backup timer has expired.
+            with run_polefuse("ntcip", path):
+                wait_until(lambda: read_bits() == 0xFF)

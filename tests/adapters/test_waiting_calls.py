@@ -2,7 +2,8 @@
 
 import pytest
 
-from polefuse.adapters.detectors import ControllerSettings, DetectorBank, Zone
+from polefuse.adapters.controller_file import ControllerSettings, Zone
+from polefuse.adapters.detectors import DetectorBank
 from polefuse.constants import SECOND_NS
 from polefuse.results.rendering import render_result
 from polefuse.results.schema import parse_result

@@ -83,6 +83,11 @@ CONDITIONS = {
     ),
     "AdapterDown": (4, [{"up{job='polefuse-ntcip'}": "0x500"}]),
     "ZonesUnobserved": (4, [{"polefuse_controller_unobserved_zones{controller='c'}": "2x500"}]),
+    "ControllerRefuses": (
+        11,
+        [{f"polefuse_controller_{name}{{}}": "1x500" for name in ("refusals", "writing")}],
+    ),
+    "TransitFeedUnusable": (11, [{"polefuse_transit_vehicles{known='position'}": "9x500"}]),
     "ControllerNotDriven": (
         4,
         [

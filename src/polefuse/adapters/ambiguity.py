@@ -1,5 +1,8 @@
 """The safe reading of objects whose class or identity a result leaves open."""
 
+import itertools
+
+from polefuse.maps.geometry import IntersectionMap
 from polefuse.results.schema import DetectedObject, Result
 
 
@@ -19,3 +22,13 @@ def list_possible_classes(item: DetectedObject) -> tuple[str, ...]:
     """Return the class of item, and the one that it may have instead or may hide."""
     alternative = item.alternative_class
     return (item.class_name, alternative) if alternative else (item.class_name,)
+
+
+def exclude_ignored(
+    objects: list[DetectedObject], geometry: IntersectionMap
+) -> list[DetectedObject]:
+    """Return the objects whose centre is in none of the ignored areas of geometry."""
+    if not (geometry.ignored_areas and objects):
+        return objects
+    is_ignored = geometry.is_ignored([item.x_m for item in objects], [item.y_m for item in objects])
+    return list(itertools.compress(objects, ~is_ignored))

@@ -1,30 +1,44 @@
-"""Many controllers in one process, their metrics, and a standby process for them."""
+"""Many controllers in one process, and a standby process for them."""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterator, Sequence
+import math
+import time
+from collections.abc import AsyncIterator, Callable, Sequence
 from http import HTTPStatus
-from typing import Final
+from pathlib import Path
+from typing import Final, NamedTuple
 
 import aiohttp
 import msgspec
 from aiohttp import web
 from prometheus_client import CollectorRegistry, generate_latest
-from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from polefuse.adapters.detectors import ControllerSettings
+from polefuse.adapters.controller_file import ControllerSettings, LeaseKey
+from polefuse.adapters.controller_session import SessionOptions
 from polefuse.adapters.events import follow_intersection
-from polefuse.adapters.ntcip import DetectorActuator
+from polefuse.adapters.fleet_metrics import FleetCollector
+from polefuse.adapters.map_follower import MapFollower
+from polefuse.adapters.ntcip import ControllerDriver
+from polefuse.adapters.priority.feeds import FeedSources, follow_feeds
+from polefuse.adapters.priority.schedule import ScheduleAdherence
+from polefuse.adapters.signal_log.files import SignalLog
+from polefuse.adapters.signal_log.records import Record
 from polefuse.adapters.site_clock import SiteClock
 from polefuse.client import Client
+from polefuse.client.connection import TRANSIENT_ERRORS
+from polefuse.client.names import IntersectionNames, fetch_intersection_names
 from polefuse.config.access import hash_token
 from polefuse.config.site import is_loopback_host
 from polefuse.errors import InputError
+from polefuse.maps.documents import MapContext
+from polefuse.maps.geometry import IntersectionMap
 from polefuse.name_resolution import HostResolver
 
 _POLL_INTERVAL_S: Final = 0.1
+_NAME_RETRY_INTERVAL_S: Final = 2.0
 # A standby writes to a controller at most this long after the primary last listed it.
 _LEASE_S: Final = 0.5
 # Takes a list of ControllerSettings.keys, and answers with the remaining lease of each.
@@ -33,35 +47,79 @@ _LEASES_PATH: Final = "/v2/controllers"
 _logger = logging.getLogger(__name__)
 
 
-class _FleetCollector(Collector):
-    def __init__(self, actuators: Sequence[DetectorActuator]) -> None:
-        self._actuators = actuators
+class FleetOptions(NamedTuple):
+    """Without feeds, every bus requests priority."""
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
-        labels = ["intersection", "controller", "groups"]
-        writing = GaugeMetricFamily(
-            "polefuse_controller_writing",
-            "Whether the controller accepts writes from this process.",
-            labels=labels,
-        )
-        fail_safe = GaugeMetricFamily(
-            "polefuse_controller_fail_safe",
-            "Whether all detectors call, because no recent result has observed a zone.",
-            labels=labels,
-        )
-        fail_safe_zones = GaugeMetricFamily(
-            "polefuse_controller_unobserved_zones",
-            "The zones that call because no recent result has observed them.",
-            labels=labels,
-        )
-        for actuator in self._actuators:
-            settings = actuator.settings
-            groups = ",".join(group for *_, group in settings.keys)
-            values = [str(settings.intersection), settings.address, groups]
-            writing.add_metric(values, actuator.is_writing)
-            fail_safe.add_metric(values, actuator.is_fail_safe)
-            fail_safe_zones.add_metric(values, len(actuator.list_fail_safe_zones()))
-        yield from (writing, fail_safe, fail_safe_zones)
+    feeds: FeedSources | None = None
+    log_directory: Path | None = None
+
+
+class _NameDirectory:
+    """Shares one request for the names of the intersections among all controllers."""
+
+    def __init__(self, client: Client) -> None:
+        self._client, self._expiry_s = client, -math.inf
+        self._request: asyncio.Task[IntersectionNames] | None = None
+
+    async def wait_for_id(self, name: str, report: Callable[[str], None]) -> int:
+        """Return the ID of the intersection with name, once the site has exactly one."""
+        problem = ""
+        while True:
+            if self._request is None or (
+                self._request.done() and time.monotonic() > self._expiry_s
+            ):
+                self._request = asyncio.create_task(fetch_intersection_names(self._client))
+                self._expiry_s = time.monotonic() + _NAME_RETRY_INTERVAL_S
+            try:
+                return (await asyncio.shield(self._request)).find_id(name)
+            except (InputError, *TRANSIENT_ERRORS) as error:
+                if not problem or (isinstance(error, InputError) and problem != str(error)):
+                    report(f"waits for its intersection: {error}")
+                problem = str(error)
+            await asyncio.sleep(_NAME_RETRY_INTERVAL_S)
+
+
+class _FleetMember:
+    """One controller file. Its controller gets fail-safe calls while its name is unresolved."""
+
+    def __init__(
+        self,
+        settings: ControllerSettings,
+        clock: SiteClock,
+        options: SessionOptions,
+        log: SignalLog | None,
+    ) -> None:
+        self._clock, self._log = clock, log
+        options = options._replace(report_record=self._add_record if log else None)
+        self.driver = ControllerDriver(settings, clock.get_time_s, options)
+        key = settings.intersection
+        self._intersection = key if isinstance(key, int) else None
+        self._maps = MapFollower(settings, self._set_map, self.driver.log_change)
+        if self.driver.session.needs_map:
+            self._maps.load_copy()
+
+    async def follow_site(
+        self, client: Client, names: _NameDirectory, tasks: asyncio.TaskGroup
+    ) -> AsyncIterator[object]:
+        """Yield the events of the intersection, and follow its map as one of tasks."""
+        if isinstance(key := self.driver.settings.intersection, str):
+            key = self._intersection = await names.wait_for_id(key, self.driver.log_change)
+        self._clock.intersections.append(key)
+        if self.driver.session.needs_map:
+            tasks.create_task(self._maps.follow_map(client, key))
+        async with contextlib.aclosing(follow_intersection(client, key)) as events:
+            async for event in events:
+                yield event
+
+    def _set_map(self, geometry: IntersectionMap, context: MapContext) -> None:
+        self._intersection = context.intersection
+        self.driver.session.set_map(geometry, context)
+        if self._log:
+            self._log.set_zones(context.intersection, self, self.driver.session.bank.zones)
+
+    def _add_record(self, record: Record) -> None:
+        if self._log and self._intersection is not None:
+            self._log.add_record(self._intersection, record)
 
 
 def _require_token(request: web.Request, token: str | None) -> None:
@@ -71,10 +129,13 @@ def _require_token(request: web.Request, token: str | None) -> None:
 
 
 def _build_application(
-    actuators: Sequence[DetectorActuator], token: str | None = None
+    drivers: Sequence[ControllerDriver],
+    token: str | None = None,
+    collector: Collector | None = None,
 ) -> web.Application:
     registry = CollectorRegistry()
-    registry.register(_FleetCollector(actuators))
+    if collector:
+        registry.register(collector)
 
     async def get_metrics(request: web.Request) -> web.Response:
         if token or not is_loopback_host(request.remote or ""):
@@ -85,10 +146,10 @@ def _build_application(
         if token:  # A refused standby would write to the controllers too.
             _require_token(request, token)
         try:
-            keys = msgspec.json.decode(await request.read(), type=list[tuple[int, str, str]])
+            keys = msgspec.json.decode(await request.read(), type=list[LeaseKey])
         except (msgspec.DecodeError, UnicodeError) as error:
             raise web.HTTPBadRequest(text=str(error)) from None
-        leases_s = {key: item.remaining_lease_s for item in actuators for key in item.settings.keys}
+        leases_s = {key: item.remaining_lease_s for item in drivers for key in item.settings.keys}
         return web.Response(body=msgspec.json.encode([leases_s.get(key, 0) for key in keys]))
 
     application = web.Application()
@@ -97,11 +158,11 @@ def _build_application(
 
 
 async def _follow_primary(
-    primary_url: str, actuators: Sequence[DetectorActuator], token: str | None
+    primary_url: str, drivers: Sequence[ControllerDriver], token: str | None
 ) -> None:
-    """Keep the actuators suspended whose controllers accept the primary's writes."""
+    """Keep the drivers suspended whose controllers accept the primary's writes."""
     timeout = aiohttp.ClientTimeout(total=_LEASE_S)
-    keys = [key for actuator in actuators for key in actuator.settings.keys]
+    keys = [key for driver in drivers for key in driver.settings.keys]
     query = msgspec.json.encode(keys)
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(resolver=HostResolver()),
@@ -122,9 +183,9 @@ async def _follow_primary(
                     body = await response.read()
                 leases = msgspec.json.decode(body, type=list[float])
                 leases_s = dict(zip(keys, leases, strict=False))
-                for actuator in actuators:
-                    if lease_s := max(leases_s.get(key, 0) for key in actuator.settings.keys):
-                        actuator.suspend_writes(min(lease_s, _LEASE_S))
+                for driver in drivers:
+                    if lease_s := max(leases_s.get(key, 0) for key in driver.settings.keys):
+                        driver.suspend_writes(min(lease_s, _LEASE_S))
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 
@@ -134,16 +195,27 @@ async def drive_controllers(
     listen_address: tuple[str, int] | None = None,
     primary_url: str | None = None,
     listen_token: str | None = None,
+    options: FleetOptions | None = None,
 ) -> None:
     """Drive controllers until cancelled; with primary_url, only those that it does not drive.
 
     listen_token is the bearer token of listen_address and of primary_url.
     """
-    clock = SiteClock()
-    actuators = [DetectorActuator(settings, clock.get_time_s) for settings in controllers]
+    clock, (feeds, log_directory) = SiteClock(), options or FleetOptions()
+    adherence = ScheduleAdherence() if feeds else None
+    log = SignalLog(log_directory) if log_directory else None
+    first_files = {item.intersection: item for item in reversed(controllers)}
+    members = []
+    for settings in controllers:
+        is_first = first_files[settings.intersection] is settings
+        session_options = SessionOptions(bool(primary_url), adherence, records_signal=is_first)
+        members.append(_FleetMember(settings, clock, session_options, log))
+    drivers, names = [member.driver for member in members], _NameDirectory(client)
     async with contextlib.AsyncExitStack() as stack:
         if listen_address:
-            runner = web.AppRunner(_build_application(actuators, listen_token), access_log=None)
+            collector = FleetCollector(drivers, clock.get_time_s, adherence, log)
+            application = _build_application(drivers, listen_token, collector)
+            runner = web.AppRunner(application, access_log=None)
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
             try:
@@ -151,11 +223,18 @@ async def drive_controllers(
             except OSError as error:
                 host, port = listen_address
                 raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from None
+        if log:
+            stack.push_async_callback(log.flush_records)
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
-        tasks.create_task(clock.follow_site(client, [item.intersection for item in controllers]))
         if primary_url:
-            tasks.create_task(_follow_primary(primary_url, actuators, listen_token))
-        for actuator in actuators:
-            actuator.suspend_writes(_LEASE_S if primary_url else 0)
-            events = follow_intersection(client, actuator.settings.intersection)
-            tasks.create_task(actuator.actuate_detectors(events))
+            tasks.create_task(_follow_primary(primary_url, drivers, listen_token))
+        if feeds and adherence:
+            tasks.create_task(follow_feeds(feeds, adherence, clock.get_time_s))
+        if log:
+            tasks.create_task(log.flush_forever())
+        for member in members:
+            member.driver.suspend_writes(_LEASE_S if primary_url else 0)
+            tasks.create_task(
+                member.driver.drive_controller(member.follow_site(client, names, tasks))
+            )
+        tasks.create_task(clock.follow_site(client))

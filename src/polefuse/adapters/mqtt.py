@@ -187,7 +187,7 @@ async def _run_session(
         outbox, centres = Outbox(), CentreDirectory(client)
         coroutines = [_queue_events(client, key, centres, outbox) for key in intersections]
         coroutines.append(_publish_batches(broker, outbox, topics, settings, clock))
-        coroutines.append(clock.follow_site(client, intersections))
+        coroutines.append(clock.follow_site(client))
         coroutines.append(_publish_heartbeats(broker, will.topic, outbox, topics.values()))
         tasks = list(map(asyncio.create_task, coroutines))
         try:
@@ -211,7 +211,7 @@ async def publish_results(
     """Publish until cancelled. Results that arrive while the broker is down are not queued."""
     # A repeated client ID makes the broker close a half-open previous connection at once. Its will
     # would otherwise overwrite the new session's "online" when its keep-alive expires.
-    client_id, clock = f"polefuse{secrets.token_hex(7)}", SiteClock()
+    client_id, clock = f"polefuse{secrets.token_hex(7)}", SiteClock(intersections)
     while True:
         try:
             await _run_session(client, intersections, settings, client_id, clock)

@@ -13,6 +13,12 @@ from polefuse.results.schema import DetectedObject, Result
 
 _MESSAGE_ID: Final = 41
 _VULNERABLE_CLASSES: Final = frozenset(("cyclist", "pedestrian"))
+# BasicVehicleClass: a passenger vehicle, a truck and a transit vehicle, each of unknown type.
+_VEHICLE_CLASS_CODES: Final = {"car": 10, "truck": 25, "bus": 50}
+_MAX_WIDTH_CM: Final = 1023
+_MAX_LENGTH_CM: Final = 4095
+_RADIUS_STEP_M: Final = 0.1
+_MAX_RADIUS_STEPS: Final = 200
 _MESSAGE_COUNT_MODULUS: Final = 128
 _OBJECT_ID_MODULUS: Final = 2**16
 MAX_OBJECT_COUNT: Final = 256
@@ -78,6 +84,24 @@ def _convert_object(item: DetectedObject, object_id: int) -> dict[str, Any]:
     }
 
 
+def _convert_class_and_size(item: DetectedObject) -> dict[str, Any]:
+    classes = [name for name in list_possible_classes(item) if name in _VULNERABLE_CLASSES]
+    if classes:
+        # The size of an object that only may be or hide such a road user says nothing about it.
+        details: dict[str, Any] = {
+            "basicType": "aPEDALCYCLIST" if classes[0] == "cyclist" else "aPEDESTRIAN"
+        }
+        if item.class_name in _VULNERABLE_CLASSES:
+            radius_steps = round(max(item.length_m, item.width_m) / 2 / _RADIUS_STEP_M)
+            details["radius"] = min(radius_steps, _MAX_RADIUS_STEPS)
+        return {"detVRU": details}
+    size = {
+        "width": min(round(100 * item.width_m), _MAX_WIDTH_CM),
+        "length": min(round(100 * item.length_m), _MAX_LENGTH_CM),
+    }
+    return {"detVeh": {"size": size, "vehicleClass": _VEHICLE_CLASS_CODES[item.class_name]}}
+
+
 def _convert_time(unix_ms: int) -> dict[str, int]:
     time = datetime.fromtimestamp(unix_ms // 1000, UTC)
     fields = {name: getattr(time, name) for name in ("year", "month", "day", "hour", "minute")}
@@ -111,7 +135,10 @@ class SdsmEncoder:
             },
             "refPosXYConf": _UNAVAILABLE_ACCURACY,
             "objects": [
-                {"detObjCommon": _convert_object(item, self._short_ids[item.id])}
+                {
+                    "detObjCommon": _convert_object(item, self._short_ids[item.id]),
+                    "detObjOptData": _convert_class_and_size(item),
+                }
                 for item in objects
             ],
         }

@@ -28,9 +28,14 @@ def compute_age_s(result: Result, unix_s: float) -> float:
 
 
 class SiteClock:
-    """Keeps bounds on the nodes' time minus the monotonic time of this host."""
+    """Keeps bounds on the nodes' time minus the monotonic time of this host.
 
-    def __init__(self) -> None:
+    Attributes:
+        intersections: The IDs whose replicas follow_site asks. The caller adds them at any time.
+    """
+
+    def __init__(self, intersections: Sequence[int] = ()) -> None:
+        self.intersections = list(intersections)
         self._min_offset_s, self._max_offset_s = -math.inf, math.inf
         self._measurement_s = time.monotonic()
 
@@ -51,11 +56,13 @@ class SiteClock:
             lower_s, upper_s = site_s - end_s, site_s - start_s
         self._min_offset_s, self._max_offset_s, self._measurement_s = lower_s, upper_s, end_s
 
-    async def follow_site(self, client: Client, intersections: Sequence[int]) -> NoReturn:
+    async def follow_site(self, client: Client) -> NoReturn:
         """Measure periodically, with the replicas of the first of intersections that answers."""
-        candidates = itertools.cycle(intersections)
+        attempts = itertools.count()
         while True:
-            intersection = next(candidates, 0)
+            while not self.intersections:
+                await asyncio.sleep(_TOLERANCE_S)
+            intersection = self.intersections[next(attempts) % len(self.intersections)]
             with contextlib.suppress(RequestError, *TRANSIENT_ERRORS):
                 urls = await client.connection.find_replicas(intersection)
                 while True:

@@ -2,20 +2,18 @@
 
 import asyncio
 import os
-import re
 import signal
 from collections.abc import Awaitable, Callable, Iterable
 from datetime import datetime
-from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated, TypeVar
 
 import typer
 import uvloop
 
-from polefuse.client import Client, RequestError, ServiceUnavailableError
+from polefuse.client import Client, ServiceUnavailableError
+from polefuse.client.names import fetch_intersection_names
 from polefuse.config.files import parse_token, read_file
-from polefuse.config.site import Intersection, find_by_name_or_id
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.errors import InputError
@@ -66,23 +64,7 @@ async def resolve_intersection(client: Client, name_or_id: str) -> int:
 
 async def resolve_intersections(client: Client, names_or_ids: Iterable[str]) -> list[int]:
     """Like resolve_intersection, with one request for all of names_or_ids."""
-    try:
-        sectors = (await client.get_topology()).sectors
-        names = {item.id: item.name for sector in sectors for item in sector.intersections}
-    except RequestError as error:
-        if error.http_status != HTTPStatus.FORBIDDEN:
-            raise
-        names = dict(error.intersection_names)
-    intersections = [Intersection(key, name, 0.0, 0.0, ()) for key, name in names.items()]
-
-    def find_id(name_or_id: str) -> int:
-        number = re.fullmatch(r"(?:id:)?([0-9]{1,18})", name_or_id)
-        # A removed intersection is not listed, and its results stay readable by ID.
-        if number and name_or_id not in names.values():
-            return int(number[1])
-        return find_by_name_or_id("intersection", intersections, name_or_id).id
-
-    return list(map(find_id, names_or_ids))
+    return list(map((await fetch_intersection_names(client)).find_id, names_or_ids))
 
 
 def _cancel_on_sigterm() -> None:

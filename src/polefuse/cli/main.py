@@ -36,7 +36,8 @@ COMMAND_SUMMARIES = {
     "import-volume": "Add a late volume's results for the frames that read as lost.",
     "fit": "Fit a model bundle to a recording, or to tokens and labels.",
     "convert-sumo": "Convert a SUMO network and its FCD export to a trajectory file.",
-    "ntcip": "Actuate a signal controller's detectors from an intersection's results.",
+    "ntcip": "Actuate signal controllers' detectors, request bus priority, and log the signals.",
+    "simulate-controller": "Run a simulated NTCIP signal controller, to try `ntcip` without one.",
     "mqtt": "Publish results to an MQTT broker as SAE J3224 SDSM JSON.",
 }
 

@@ -8,7 +8,13 @@ import typer
 
 from polefuse.adapters.events import verify_intersections
 from polefuse.adapters.sdsm import MessageFormat
-from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption, run_with_client
+from polefuse.cli.client_options import (
+    SiteOption,
+    TokenFileOption,
+    UrlsOption,
+    resolve_intersections,
+    run_with_client,
+)
 from polefuse.cli.extras import require_extra
 from polefuse.client import Client
 from polefuse.config.files import load_client_tls
@@ -19,8 +25,8 @@ _MAX_INTERSECTION_COUNT = 100
 
 
 def run_command(
-    intersection_ids: Annotated[
-        list[int], typer.Argument(metavar="INTERSECTION...", help="Intersection IDs.")
+    intersections: Annotated[
+        list[str], typer.Argument(metavar="INTERSECTION...", help="IDs or names of intersections.")
     ],
     host: Annotated[str, typer.Option("--broker", help="Host of the broker.")],
     port: Annotated[
@@ -45,7 +51,7 @@ def run_command(
     with require_extra("mqtt"):
         from polefuse.adapters.mqtt import BridgeSettings, publish_results
 
-    if len(intersection_ids) > _MAX_INTERSECTION_COUNT:
+    if len(intersections) > _MAX_INTERSECTION_COUNT:
         raise InputError(
             f"a bridge serves at most {_MAX_INTERSECTION_COUNT} intersections; run several"
         )
@@ -74,6 +80,7 @@ def run_command(
     )
 
     async def run_bridge(client: Client) -> None:
+        intersection_ids = await resolve_intersections(client, intersections)
         await verify_intersections(client, intersection_ids)
         await publish_results(client, sorted(set(intersection_ids)), settings)
 

@@ -1,5 +1,7 @@
 """polefuse ntcip"""
 
+import os
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -10,8 +12,17 @@ from polefuse.cli.extras import require_extra
 from polefuse.cli.server_addresses import parse_address
 from polefuse.config.files import parse_token, read_file
 from polefuse.config.site import format_url
+from polefuse.errors import InputError
 
 _DEFAULT_PORT = 7390
+
+
+def _read_feed_headers() -> dict[str, str]:
+    if not (text := os.environ.get("POLEFUSE_GTFS_HEADER", "").strip()):
+        return {}
+    if not (match := re.fullmatch(r"([A-Za-z0-9_-]+): *([ -~]+)", text)):
+        raise InputError("$POLEFUSE_GTFS_HEADER must be one line of the form NAME: VALUE")
+    return {match[1]: match[2]}
 
 
 def run_command(
@@ -31,16 +42,36 @@ def run_command(
         Path | None,
         typer.Option(help="File with the bearer token of /metrics, the same on a standby."),
     ] = None,
+    log_directory: Annotated[
+        Path | None,
+        typer.Option("--log", help="Directory for the event log, red-light entries and queues."),
+    ] = None,
+    feed_locations: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--gtfs-realtime",
+            metavar="URL|FILE",
+            help="Vehicle positions or trip updates, so that only late buses request priority. May "
+            "be repeated. $POLEFUSE_GTFS_HEADER may hold a header, as NAME: VALUE.",
+        ),
+    ] = None,
     site_directory: SiteOption = Path(),
     urls: UrlsOption = None,
     token_file: TokenFileOption = None,
 ) -> None:
-    """Actuate controllers' detectors over NTCIP 1202. Without results, all of them call."""
+    """Actuate controllers' detectors, request bus priority, and log the signals, over NTCIP."""
     with require_extra("ntcip"):
-        from polefuse.adapters.detectors import load_controllers
-        from polefuse.adapters.fleet import drive_controllers
+        from polefuse.adapters.controller_file import load_controllers
+        from polefuse.adapters.fleet import FleetOptions, drive_controllers
+        from polefuse.adapters.priority.feeds import FeedSources
 
     controllers = load_controllers(controller_paths)
+    feeds = None
+    if feed_locations:
+        if not any(settings.priority for settings in controllers):
+            raise InputError("--gtfs-realtime needs a controller file with a [priority] table")
+        feeds = FeedSources(feed_locations, _read_feed_headers())
+    options = FleetOptions(feeds, log_directory)
     listen_address = parse_address(listen, "--listen", _DEFAULT_PORT) if listen else None
     listen_token = read_file(listen_token_file, parse_token) if listen_token_file else None
     primary_url = None
@@ -51,6 +82,6 @@ def run_command(
         urls,
         token_file,
         lambda client: drive_controllers(
-            client, controllers, listen_address, primary_url, listen_token
+            client, controllers, listen_address, primary_url, listen_token, options
         ),
     )

@@ -55,6 +55,7 @@ class Lane:
     polygon: shapely.Geometry
     movements: tuple[Movement, ...]
     phase: int | None
+    permissive_phase: int | None
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -113,6 +114,15 @@ class IntersectionMap:
     crosswalks: tuple[Crosswalk, ...] = ()
     zones: tuple[DetectorZone, ...] = ()
     ignored_areas: tuple[shapely.Geometry, ...] = ()
+
+    @property
+    def phases(self) -> set[int]:
+        """The phases that any feature names."""
+        lanes = [lane for approach in self.approaches for lane in approach.lanes]
+        phases = {lane.permissive_phase for lane in lanes}
+        for features in (self.approaches, lanes, self.crosswalks, self.zones):
+            phases.update(feature.phase for feature in features)
+        return set(filter(None, phases))
 
     def find_approach_indices(self, x_m: ArrayLike, y_m: ArrayLike) -> NDArray[np.int64]:
         """Return the index of the first approach that holds each position, or -1."""
@@ -264,6 +274,7 @@ def _build_approaches(shapes: dict[str, list[_Shape]]) -> tuple[Approach, ...]:
             shape.geometry,
             lane_properties.movements,
             lane_properties.phase or approach.phase,
+            lane_properties.permissive_phase,
         )
         if any(item.name == lane.name for item in approach.lanes):
             message = f"its approach already has a lane called {lane.name!r}"

@@ -33,6 +33,7 @@ class LaneProperties(Properties, frozen=True, kw_only=True):
 
     movements: tuple[Movement, ...] = ("through",)
     phase: Number | None = None
+    permissive_phase: Number | None = None  # during which it may also go, after yielding
 
 
 class CrosswalkProperties(Properties, frozen=True, kw_only=True):

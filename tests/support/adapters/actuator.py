@@ -3,7 +3,7 @@
 import asyncio
 
 from benchmarks.controllers import HOST
-from polefuse.adapters.detectors import ControllerSettings, Zone
+from polefuse.adapters.controller_file import ControllerSettings, Zone
 
 ZONES = [Zone("vehicle", 1, [(0, 0), (1, 0), (0, 1)])]
 

@@ -76,11 +76,11 @@ def run_polefuse(*arguments):
 
 
 @contextlib.contextmanager
-def run_snmp_agent(directory):
+def run_snmp_agent(directory, settings=""):
     """Run Net-SNMP with the community "secret" and vehicle detector group 1; yield its port."""
     port, agent_path = find_free_port(), directory / "agent.conf"
     agent_path.write_text(
-        f"rwcommunity secret 127.0.0.1\noverride -rw .{VEHICLE_GROUP_OID} integer 0\n"
+        f"rwcommunity secret 127.0.0.1\noverride -rw .{VEHICLE_GROUP_OID} integer 0\n{settings}"
     )
     options = ["-f", "-C", "-I", "-smux", "-c", agent_path, "-Lf", directory / "agent.log"]
     state_directory = str(directory / "snmp")

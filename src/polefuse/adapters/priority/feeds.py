@@ -1,0 +1,80 @@
+"""Polls GTFS-realtime feeds."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Final, NamedTuple, NoReturn
+
+import aiohttp
+
+from polefuse.adapters.priority.schedule import Feed, ScheduleAdherence, parse_feed
+from polefuse.errors import InputError
+from polefuse.name_resolution import HostResolver
+
+_POLL_INTERVAL_S: Final = 10.0
+_TIMEOUT: Final = aiohttp.ClientTimeout(total=20)
+_MAX_FEED_BYTES: Final = 64 << 20
+
+_logger = logging.getLogger(__name__)
+
+
+class FeedSources(NamedTuple):
+    """locations are URLs or paths. A URL and the headers may hold a key, and are never logged."""
+
+    locations: Sequence[str]
+    headers: Mapping[str, str]
+
+
+async def _fetch_content(session: aiohttp.ClientSession, location: str) -> bytes:
+    if not location.startswith(("http://", "https://")):
+        return await asyncio.to_thread(Path(location).read_bytes)
+    content = bytearray()
+    # A redirect would pass a key in the headers to another host.
+    async with session.get(location, allow_redirects=not session.headers) as response:
+        if response.status != 200:
+            raise InputError(f"HTTP status {response.status}")
+        async for chunk in response.content.iter_any():
+            content += chunk
+            if len(content) > _MAX_FEED_BYTES:
+                raise InputError(f"it exceeds {_MAX_FEED_BYTES} bytes")
+    return bytes(content)
+
+
+def _describe_error(error: Exception) -> str:
+    if isinstance(error, InputError):
+        return str(error)
+    return getattr(error, "strerror", None) or type(error).__name__
+
+
+async def follow_feeds(
+    sources: FeedSources, adherence: ScheduleAdherence, get_time_s: Callable[[], float]
+) -> NoReturn:
+    """Keep adherence current. The content of a feed that fails expires by its timestamps."""
+    feeds, errors = [Feed([], {})] * len(sources.locations), [""] * len(sources.locations)
+
+    async def update_feed(index: int) -> None:
+        try:
+            content = await _fetch_content(session, sources.locations[index])
+            feeds[index], errors[index] = await asyncio.to_thread(parse_feed, content), ""
+        except (aiohttp.ClientError, OSError, ValueError) as error:
+            errors[index] = f"feed {index + 1} is unreadable: {_describe_error(error)}"
+
+    connector, logged_state = aiohttp.TCPConnector(resolver=HostResolver()), ""
+    async with aiohttp.ClientSession(
+        connector=connector, timeout=_TIMEOUT, headers=sources.headers, trust_env=True
+    ) as session:
+        while True:
+            await asyncio.gather(*map(update_feed, range(len(feeds))))
+            adherence.set_feeds(tuple(feeds))
+            position_count, delay_count = adherence.count_vehicles(get_time_s())
+            problems = list(filter(None, errors))
+            adherence.unreadable_count = len(problems)
+            if not delay_count:
+                missing = "delay" if position_count else "position"
+                problems.append(f"no vehicle has a recent {missing}, so no bus requests priority")
+            if logged_state != (
+                logged_state := "; ".join(problems) or "positions and delays arrive"
+            ):
+                _logger.warning("GTFS-realtime: %s", logged_state)
+            await asyncio.sleep(_POLL_INTERVAL_S)

@@ -1,0 +1,1 @@
+"""What the adapter records: controller events, red-light entries and queue lengths."""

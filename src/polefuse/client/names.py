@@ -1,0 +1,40 @@
+"""Finding an intersection by its name or its ID."""
+
+import re
+from collections import defaultdict
+from collections.abc import Mapping
+from http import HTTPStatus
+
+from polefuse.client.client import Client
+from polefuse.client.connection import RequestError
+from polefuse.config.site import Intersection, find_by_name_or_id
+
+
+class IntersectionNames:
+    """names is by intersection ID."""
+
+    def __init__(self, names: Mapping[int, str]) -> None:
+        self._names = set(names.values())
+        self._matches = defaultdict[str, list[Intersection]](list)
+        for key, name in names.items():
+            for text in {name, str(key), f"id:{key}"}:
+                self._matches[text].append(Intersection(key, name, 0.0, 0.0, ()))
+
+    def find_id(self, name_or_id: str) -> int:
+        """Return the ID of the one intersection that has name_or_id, or raise InputError."""
+        number = re.fullmatch(r"(?:id:)?([0-9]{1,18})", name_or_id)
+        # A removed intersection is not listed, and its results stay readable by ID.
+        if number and name_or_id not in self._names:
+            return int(number[1])
+        return find_by_name_or_id("intersection", self._matches.get(name_or_id, []), name_or_id).id
+
+
+async def fetch_intersection_names(client: Client) -> IntersectionNames:
+    """Return the names of the intersections that the client's token may read."""
+    try:
+        sectors = (await client.get_topology()).sectors
+    except RequestError as error:
+        if error.http_status != HTTPStatus.FORBIDDEN:
+            raise
+        return IntersectionNames(error.intersection_names)
+    return IntersectionNames({item.id: item.name for s in sectors for item in s.intersections})

@@ -1,0 +1,177 @@
+"""Bus priority against a simulated controller, in virtual time."""
+
+import struct
+
+import pytest
+
+from polefuse.adapters.controller_file import PrioritySettings
+from polefuse.simulation.signals.timing import Interval
+from tests.support.adapters.virtual_signal import (
+    START_S,
+    VirtualSignal,
+    build_context,
+    build_road_user,
+    drive_north,
+    join_traffic,
+)
+from tests.support.maps import build_feature, build_map, build_rectangle, build_south_approach
+
+FEATURES = build_south_approach(phase=4, priority_strategy=4)
+# It appears at 3 s. Its front reaches the stop line at 20.4 s, and its centre at 21 s.
+BUS = drive_north("bus", 3)
+KEY = b"\x04POLEFUSE-PRIORITY\x03\x01\x04"
+
+
+def run_signal(list_objects, end_s=30, **options):
+    signal = VirtualSignal(FEATURES, list_objects, **options)
+    signal.start_adapter()
+    signal.run_until(end_s)
+    return signal
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_bus_requests_updates_and_clears_at_the_stop_line(version):
+    signal = run_signal(BUS, priority=PrioritySettings(version=version))
+    ((request_s, _, value),) = (item for item in signal.messages if item[1] == "request")
+    assert request_s < 4 and value[:21] == KEY and len(value) == (25, 29)[version - 1]
+    arrival, departure = struct.unpack_from(">HH", value, 21)
+    origin_s = int.from_bytes(value[25:]) - START_S if version == 2 else request_s
+    assert origin_s + arrival == pytest.approx(20.4, abs=0.6) and 3 <= departure - arrival <= 5
+    assert len(signal.list_message_times("update")) == 5
+    ends = [item for item in signal.messages if item[0] > 20]
+    assert [item[1:] for item in ends] == [("cancel", KEY), ("clear", KEY)]
+    assert 21 < ends[0][0] < 21.4 and not signal.controller.priority.rows
+
+
+def test_update_follows_a_bus_that_slows_down():
+    slower = drive_north("bus", 8, 5, -140)
+    signal = run_signal(lambda time_s: BUS(time_s) if time_s < 8 else slower(time_s), 10)
+    assert signal.controller.priority.rows[0].arrival_s - START_S == pytest.approx(32.8, abs=0.6)
+
+
+def test_priority_gives_the_bus_a_green_that_cross_traffic_would_have_kept():
+    features = [
+        *FEATURES,
+        build_feature("detector", build_rectangle(0, -30, 7, -10), detector=1),
+        build_feature("detector", build_rectangle(20, 0, 30, 7), detector=2, phase=2),
+    ]
+    traffic = join_traffic(BUS, lambda _: [build_road_user("car", 3, x_m=25, object_id=2)])
+    phases = []
+    for max_arrival_s in (30, 0.01):
+        signal = VirtualSignal(features, traffic, PrioritySettings(max_arrival_s=max_arrival_s))
+        signal.start_adapter()
+        signal.run_until(20)
+        assert signal.controller.signal.interval is Interval.GREEN
+        phases.append(signal.controller.signal.phases)
+    assert phases == [(4, 8), (2, 6)]
+
+
+@pytest.mark.parametrize(
+    "list_objects",
+    [
+        drive_north("car", 3),
+        drive_north("bus", 3, score=0.4),
+        drive_north("bus", 3, duplicate_of=9),
+        drive_north("bus", 3, x_m=-3),
+        lambda time_s: BUS(time_s) if 5 < time_s < 5.4 else [],
+        lambda _: [build_road_user("bus", -50)],
+        lambda time_s: [build_road_user("bus", -20 - 5 * time_s, -5)],
+    ],
+    ids=["car", "low score", "duplicate", "other lane", "brief", "parked", "wrong way"],
+)
+def test_doubt_places_no_request(list_objects):
+    assert not run_signal(list_objects, 12).list_message_times("request")
+
+
+@pytest.mark.parametrize("later_objects", [[], None], ids=["lost", "abstains"])
+def test_request_ends_a_second_after_the_last_sighting(later_objects):
+    signal = run_signal(lambda time_s: BUS(time_s) if time_s < 8 else later_objects, 8.8)
+    assert signal.list_open_strategies() == [4]
+    signal.run_until(9.1)
+    assert not signal.controller.priority.rows
+
+
+def test_standing_bus_loses_its_request_until_it_moves_again():
+    def list_objects(time_s):
+        if 8 < time_s < 20:
+            return [build_road_user("bus", -140)]
+        return BUS(time_s - 12 * (time_s >= 20))
+
+    signal = run_signal(list_objects, 22, priority=PrioritySettings(max_standing_s=5))
+    assert signal.list_message_times("request") == pytest.approx([3.6, 20.2], abs=0.2)
+    assert signal.list_message_times("cancel")[-1] == pytest.approx(13.2, abs=0.2)
+
+
+def test_following_bus_gets_its_own_request_after_the_first_has_passed():
+    signal = run_signal(join_traffic(BUS, drive_north("bus", 8, object_id=2)))
+    assert signal.list_message_times("request") == pytest.approx([3.6, 21.2], abs=0.2)
+    assert signal.max_open_count == 1 and not signal.controller.priority.rows
+
+
+def test_request_returns_after_the_controller_has_lost_it():
+    signal = run_signal(BUS, 8)
+    signal.controller.priority.rows.clear()
+    signal.run_until(13)
+    assert signal.list_open_strategies() == [4]
+
+
+@pytest.mark.parametrize("cause", ["stop", "map"])
+def test_stop_or_a_changed_map_withdraws_the_request(cause):
+    signal = run_signal(BUS, 8)
+    session = signal.sessions["primary"]
+    session.begin_stop() if cause == "stop" else session.set_map(build_map([]), build_context())
+    signal.run_until(9.2)
+    assert session.has_stopped and not signal.controller.priority.rows
+
+
+def apply_fault(signal, fault, duration_s):
+    if fault == "restart":
+        del signal.sessions["primary"]
+    elif fault == "pause":
+        signal.paused.add("primary")
+    elif fault == "partition":
+        signal.are_adapters_connected = False
+    signal.run_until(signal.time_s + duration_s)
+    signal.paused, signal.are_adapters_connected = set(), True
+    if fault == "restart":
+        signal.start_adapter()
+
+
+@pytest.mark.parametrize("fault", ["restart", "pause", "partition"])
+@pytest.mark.parametrize("loss", [0, 0.15])
+def test_no_failover_leaves_a_request_duplicated_or_standing(fault, loss):
+    """The fault begins before, at and after the request, and at the stop line."""
+    bus = drive_north("bus", 3, start_m=-110)  # Its centre is at the stop line at 13 s.
+    for seed, (start_s, duration_s) in enumerate(
+        [(1, 2.6), (2, 30), (3.55, 0.7), (3.6, 2), (6, 3), (6, 30), (12.9, 0.4), (13.15, 30)]
+    ):
+        signal = VirtualSignal(FEATURES, bus, seed=seed)
+        signal.loss, signal.max_delay_s = loss, 0.05
+        for name in ("primary", "standby"):
+            signal.start_adapter(name)
+        signal.run_until(start_s)
+        apply_fault(signal, fault, min(duration_s, 20 - start_s))
+        if duration_s < 30:
+            signal.run_until(20)
+        assert signal.max_open_count == 1 and not signal.controller.priority.rows, seed
+
+
+def test_standby_continues_the_request_of_a_dead_primary():
+    signal = run_signal(BUS, 0)
+    signal.start_adapter("standby")
+    signal.run_until(8)
+    del signal.sessions["primary"]
+    signal.run_until(20)
+    assert len(signal.list_message_times("request")) == 1
+    assert (
+        max(signal.list_message_times("cancel")) < 3 < 17 < signal.list_message_times("update")[-1]
+    )
+
+
+def test_only_adapter_withdraws_its_predecessor_s_request_at_its_start():
+    signal = run_signal(BUS, 8)
+    del signal.sessions["primary"]
+    signal.run_until(25)
+    signal.start_adapter()
+    signal.run_until(26.6)
+    assert not signal.controller.priority.rows

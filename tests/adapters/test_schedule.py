@@ -1,0 +1,103 @@
+"""Which buses count as late by a GTFS-realtime feed."""
+
+import asyncio
+import math
+import time
+
+import pytest
+from aiohttp import test_utils, web
+
+from polefuse.adapters.priority.feeds import FeedSources, follow_feeds
+from polefuse.adapters.priority.schedule import ScheduleAdherence, parse_feed
+from tests.support.adapters.transit import add_position, add_trip_update, build_feed
+from tests.support.adapters.virtual_signal import START_S, VirtualSignal, drive_north
+from tests.support.maps import CENTRE, build_south_approach
+from tests.support.server.peer_links import wait_until
+
+
+def build_adherence(*feeds):
+    adherence = ScheduleAdherence()
+    adherence.set_feeds([parse_feed(feed.SerializeToString()) for feed in feeds])
+    return adherence
+
+
+def find_lateness_s(*feeds, age_s=20):
+    """Return the lateness of a northbound bus at the centre."""
+    position = CENTRE.latitude, CENTRE.longitude
+    return build_adherence(*feeds).find_lateness_s(*position, math.pi / 2, START_S + age_s)
+
+
+def build_stop(sequence, **arrival):
+    return {"stop_sequence": sequence, "arrival": arrival}
+
+
+@pytest.mark.parametrize(
+    ("update", "expected_s"),
+    [
+        ({"delay": 0}, 0),
+        ({"stop_time_update": [build_stop(3, delay=70), build_stop(9, delay=5)]}, 70),
+        ({"stop_time_update": [build_stop(1, delay=5), build_stop(5, delay=80)]}, 80),
+        ({"stop_time_update": [{"stop_id": "a", "departure": {"delay": -30}}]}, -30),
+        ({"stop_time_update": [build_stop(6, time=START_S + 90, scheduled_time=START_S)]}, 90),
+        ({"stop_time_update": [build_stop(6, time=START_S + 90)]}, None),
+        ({"delay": 100, "timestamp": START_S - 600}, None),
+    ],
+)
+def test_delay_comes_from_the_trip_or_its_current_stop(update, expected_s):
+    positions, updates = build_feed(START_S), build_feed(START_S)
+    add_position(positions, "a", 0, -150, current_stop_sequence=5)
+    add_trip_update(updates, "a", **update)
+    assert find_lateness_s(positions, updates) == expected_s
+
+
+@pytest.mark.parametrize(
+    ("other", "expected_s"),
+    [
+        ((0, -250, 5), 10),  # It may be this bus.
+        ((0, -250, 180), 100),  # It drives the other way.
+        ((0, 100, 5), 100),  # It has passed.
+        ((0, -900, 5), 100),  # It is too far away.
+        ((200, -100, 5), 100),  # It is on another street.
+    ],
+)
+def test_bus_is_late_only_if_every_vehicle_that_it_can_be_is(other, expected_s):
+    feed = build_feed(START_S)
+    for trip, position, delay in (("late", (3, -150), 100), ("punctual", other, 10)):
+        add_position(feed, trip, *position)
+        add_trip_update(feed, trip, delay=delay)
+    assert find_lateness_s(feed) == expected_s
+    assert find_lateness_s(feed, age_s=100) is None
+
+
+@pytest.mark.parametrize(("delay", "request_count"), [(60, 1), (59, 0), (None, 0)])
+def test_only_a_late_bus_requests_priority(delay, request_count):
+    add_position(feed := build_feed(START_S), "a", 2, -210)
+    add_trip_update(feed, "a", delay=delay)
+    signal = VirtualSignal(build_south_approach(priority_strategy=2), drive_north("bus", 3))
+    signal.start_adapter(adherence=build_adherence(feed))
+    signal.run_until(10)
+    assert len(signal.list_message_times("request")) == request_count
+
+
+def test_feeds_are_read_with_their_header_and_errors_do_not_show_the_key(tmp_path, caplog):
+    add_position(positions := build_feed(time.time()), "a", 0, 0)
+    add_trip_update(updates := build_feed(time.time()), "a", delay=5)
+    (tmp_path / "updates.pb").write_bytes(updates.SerializeToString())
+
+    async def serve_feed(request):
+        assert request.headers["Api-Key"] == "secret"
+        is_valid = request.path == "/positions"
+        return web.Response(body=positions.SerializeToString() if is_valid else b"<html></html>")
+
+    async def read_feeds():
+        (application := web.Application()).router.add_get("/{name}", serve_feed)
+        async with test_utils.TestServer(application) as server:
+            urls = [str(server.make_url(f"/{name}?key=secret")) for name in ("positions", "page")]
+            sources = FeedSources([*urls, str(tmp_path / "updates.pb")], {"Api-Key": "secret"})
+            task = asyncio.create_task(follow_feeds(sources, adherence, time.time))
+            await wait_until(lambda: adherence.count_vehicles(time.time()) == (1, 1))
+            task.cancel()
+
+    adherence = ScheduleAdherence()
+    asyncio.run(read_feeds())
+    assert "feed 2 is unreadable: expected a GTFS" in caplog.text and "secret" not in caplog.text

@@ -1,0 +1,139 @@
+"""The map's detector zones: what they select, their timing, and changes of the map."""
+
+import pytest
+
+from polefuse.adapters.controller_file import ControllerSettings, load_controllers
+from polefuse.adapters.detectors import DetectorBank
+from polefuse.errors import InputError
+from polefuse.results.schema import UnobservedArea
+from tests.support.adapters.virtual_signal import (
+    START_S,
+    VirtualSignal,
+    build_context,
+    build_frame,
+    build_road_user,
+    drive_north,
+    join_traffic,
+)
+from tests.support.maps import build_feature, build_map, build_rectangle, build_south_approach
+
+ZONE_M = build_rectangle(0, -30, 7, -10)
+APPROACH_M = build_rectangle(0, -190, 7, -10)
+GROUP = ("vehicle", 1)
+
+
+def build_zone(points_m=ZONE_M, detector=1, **properties):
+    return build_feature("detector", points_m, detector=detector, **properties)
+
+
+def list_calls(features, list_objects, duration_s=20, range_m=200, **fields):
+    """Return the start and the end of each call of detector 1, in the times of capture."""
+    bank = DetectorBank(ControllerSettings(0, "cabinet", "private"))
+    bank.set_map(build_map([*build_south_approach(), *features]), range_m)
+    edges_s = []
+    for time_s in (frame / 10 for frame in range(10 * duration_s)):
+        bank.add_result(
+            build_frame(list_objects(time_s), time_s, **fields), START_S + time_s, time_s
+        )
+        if bank.get_group_bits(time_s)[GROUP] != len(edges_s) % 2:
+            edges_s.append(time_s)
+    return edges_s
+
+
+@pytest.mark.parametrize(
+    ("properties", "item", "is_called"),
+    [
+        ({"classes": "bus"}, build_road_user("bus", -20), True),
+        ({"classes": "bus"}, build_road_user("car", -20), False),
+        ({"classes": "cyclist"}, build_road_user("car", -20, alternative_class="cyclist"), True),
+        ({"heading_deg": 350}, build_road_user("car", -20, 5), True),
+        ({"heading_deg": 0}, build_road_user("car", -20, -5), False),
+        ({"heading_deg": 0}, build_road_user("car", -20, 0, vx_m_s=5), False),
+        ({"heading_deg": 180}, build_road_user("car", -20, 0.3), True),  # It stands.
+        ({"min_speed_m_s": 8}, build_road_user("car", -20, 7), False),
+        ({"max_speed_m_s": 2}, build_road_user("car", -20, 3), False),
+        ({"max_speed_m_s": 2}, build_road_user("car", -20, 1), True),
+    ],
+)
+def test_zone_selects_by_class_direction_and_speed(properties, item, is_called):
+    assert list_calls([build_zone(**properties)], lambda _: [item], 1) == [0] * is_called
+
+
+def test_ignored_area_hides_a_parked_car():
+    features = [build_zone(), build_feature("ignore", build_rectangle(5.5, -40, 9, -10))]
+    assert not list_calls(features, lambda _: [build_road_user("car", -20, x_m=7)], 1)
+    assert list_calls(features, lambda _: [build_road_user("car", -20, x_m=5)], 1)
+
+
+def test_delay_survives_a_dropout_and_extension_follows_the_call():
+    def list_objects(time_s):
+        is_present = 1 <= time_s < 2 or (5 <= time_s < 10 and not 6 <= time_s < 6.3)
+        return [build_road_user("car", -20)] * is_present
+
+    edges_s = list_calls([build_zone(delay_s=3, extension_s=2)], list_objects)
+    assert edges_s == pytest.approx([8, 11.9], abs=0.11)
+
+
+def test_each_road_user_causes_one_pulse():
+    def list_objects(time_s):
+        cars = [build_road_user("car", -20, x_m=2 + 3 * key, object_id=key) for key in (0, 1)]
+        copy = build_road_user("car", -21, object_id=7, duplicate_of=0, score=0.1)
+        return [] if time_s < 1 or 5 < time_s < 7 else [copy, *cars]
+
+    assert list_calls([build_zone(mode="pulse")], list_objects) == [1, 1.1, 1.2, 1.3]
+
+
+@pytest.mark.parametrize("speed_m_s", [12, 20])
+def test_dilemma_zone_calls_by_arrival_time_at_any_speed(speed_m_s):
+    zone = build_zone(APPROACH_M, min_arrival_s=2.5, max_arrival_s=5.5, min_speed_m_s=10)
+    traffic = join_traffic(
+        drive_north("car", 0, speed_m_s), drive_north("car", 0, 6, -100, x_m=5, object_id=2)
+    )
+    arrival_s = (180 - 4.5 / 2) / speed_m_s
+    expected_s = [arrival_s - 5.5, arrival_s - 2.5]
+    assert list_calls([zone], traffic) == pytest.approx(expected_s, abs=0.11)
+
+
+@pytest.mark.parametrize(
+    "properties", [{"mode": "pulse"}, {"delay_s": 10}, {"classes": "bus", "max_arrival_s": 5}]
+)
+def test_every_mode_fails_safe(properties):
+    features = [build_zone(**properties)]
+    assert list_calls(features, lambda time_s: None if 2 < time_s < 5 else [], 8) == [3, 5]
+    area = UnobservedArea([(0, -15, 2, -10)], [])
+    assert list_calls(features, lambda _: [], 3, is_incomplete=True, unobserved_area_m=area) == [0]
+    assert list_calls(features, lambda _: [], 3, range_m=25) == [0]
+
+
+def test_new_map_places_no_false_call_and_ends_those_of_a_removed_group():
+    kept = [*build_south_approach(), build_zone(mode="pulse")]
+    signal = VirtualSignal([*kept, build_zone(detector=9)], lambda _: [build_road_user("car", -20)])
+    session = signal.start_adapter()
+    signal.run_until(2)
+    assert signal.controller.bits == {GROUP: 0, ("vehicle", 2): 1}
+    session.set_map(
+        build_map([*kept, build_zone(build_rectangle(20, 20, 22, 22), 2)]), build_context()
+    )
+    for step in range(100):
+        signal.run_until(2.05 + step / 100)
+        assert signal.controller.bits == {GROUP: 0, ("vehicle", 2): 0}
+
+
+def test_group_that_the_controller_lacks_does_not_stop_the_others():
+    signal = VirtualSignal(
+        [build_zone()], lambda time_s: [build_road_user("car", -20)] * (time_s > 3)
+    )
+    session = signal.start_adapter()
+    signal.run_until(2)
+    session.set_map(build_map([build_zone(), build_zone(detector=200)]), build_context())
+    signal.run_until(4)
+    assert signal.controller.bits == {GROUP: 1}
+    assert session.lease.refusal == "noSuchName for vehicle detector group 25"
+
+
+def test_file_without_zones_must_be_the_only_one_of_its_controller(tmp_path):
+    for name in ("a", "b"):
+        (tmp_path / f"{name}.toml").write_text(f'intersection="{name}"\nhost="h"\ncommunity="c"')
+    assert load_controllers([tmp_path / "a.toml"])[0].intersection == "a"
+    with pytest.raises(InputError, match="since one has no zones"):
+        load_controllers([tmp_path])
