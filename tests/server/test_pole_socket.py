@@ -1,4 +1,5 @@
 import contextlib
+import ctypes
 import socket
 import time
 
@@ -7,6 +8,8 @@ import pytest
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
 from polefuse.sector.datagram_batch import iterate_entries, pack_entry
 from polefuse.server.network.pole_socket import PoleSocket
+
+M_PERTURB = -6
 
 
 @pytest.fixture(params=[(socket.AF_INET, "127.0.0.1"), (socket.AF_INET6, "::1")], ids=["v4", "v6"])
@@ -57,3 +60,19 @@ def test_reply_reaches_the_source_of_each_datagram(sockets):
     server.send_batch(first + pack_entry(b"unroutable", b"\xff" * 32) + second)
     assert [pole.recv(10) for pole in poles] == [b"\0", b"\1"]
     assert server.send_error_count == 1
+
+
+def test_sending_reads_no_freed_memory(sockets):
+    server, (pole, _) = sockets
+    pole.send(b"hello")
+    ((_, address, _),) = receive_datagrams(server, 1)
+    sent = [bytes([index]) * 9 for index in range(100)]
+    batch = b"".join(pack_entry(datagram, address) for datagram in sent)
+    set_option = ctypes.CDLL(None).mallopt
+    set_option(M_PERTURB, 0xA5)  # free overwrites a block, as another thread's malloc may
+    try:
+        server.send_batch(batch)
+    finally:
+        set_option(M_PERTURB, 0)
+    assert server.send_error_count == 0
+    assert [pole.recv(100) for _ in sent] == sent

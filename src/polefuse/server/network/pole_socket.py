@@ -73,10 +73,10 @@ def _receive_entries(
 
 
 @kernel
-def _send_entries(descriptor: int, batch: bytes) -> int:
-    """Send every entry of batch, and return the number of failures."""
-    words, capacity = np.frombuffer(batch, np.int64), len(batch) // ENTRY_HEADER_BYTES
-    headers, iovecs = np.empty(capacity, MESSAGE_HEADER), np.empty(capacity, SPAN)
+def _send_messages(
+    descriptor: int, batch: bytes, headers: NDArray[np.void], iovecs: NDArray[np.void]
+) -> int:
+    words = np.frombuffer(batch, np.int64)
     base, count, position = np.int64(words.ctypes.data), 0, 0
     while position < len(batch):
         header, length = headers[count], words[position // WORD_BYTES + LENGTH_WORD]
@@ -92,6 +92,15 @@ def _send_entries(descriptor: int, batch: bytes) -> int:
         failure_count += sent_count < 1
         index += max(sent_count, 1)
     return failure_count
+
+
+@kernel
+def _send_entries(descriptor: int, batch: bytes) -> int:
+    """Send every entry of batch, and return the number of failures."""
+    count = len(batch) // ENTRY_HEADER_BYTES
+    # Numba frees a local array after its last use, even if a pointer to it remains. An argument
+    # lives until the call returns.
+    return _send_messages(descriptor, batch, np.empty(count, MESSAGE_HEADER), np.empty(count, SPAN))
 
 
 class PoleSocket:
