@@ -91,6 +91,7 @@ class LocalCluster:
             for event in scenario.events
         )
         self._processes: dict[int, _Process] = {}
+        self._killed_processes: dict[int, _Process] = {}  # by node, until they are reaped
         self._spare_processes: list[_Process] = []
         self._snapshots: dict[tuple[int, int], DirectorySnapshot] = {}
 
@@ -147,7 +148,11 @@ class LocalCluster:
         return descriptions
 
     def close(self) -> None:
-        for process in [*self._processes.values(), *self._spare_processes]:
+        for process in [
+            *self._processes.values(),
+            *self._killed_processes.values(),
+            *self._spare_processes,
+        ]:
             self._kill_process(process)
 
     def rank_replicas(self, sector: int) -> list[int]:
@@ -167,8 +172,11 @@ class LocalCluster:
         previous_faults = self.fault_board.get_faults(node)
         self.fault_board.set_faults(node, faults)
         if faults.is_killed and node in self._processes:
-            self._kill_process(self._processes.pop(node))
+            # Waiting for the exit would delay the kills that are due at the same time.
+            self._killed_processes[node] = process = self._processes.pop(node)
+            signal_group(process.pid, signal.SIGKILL)
         if previous_faults.is_killed and not faults.is_killed:
+            self._reap_killed_node(node)
             self._start_node(node)
             self._pending_restart_count -= 1
             self._start_spare_processes()
@@ -184,6 +192,7 @@ class LocalCluster:
             )
 
     def alter_disk(self, node: int, disk: DiskState, event_index: int) -> None:
+        self._reap_killed_node(node)
         data_path = self._directory.get_data_path(node)
         if disk == "power_loss":
             drop_unsynced_bytes(data_path, self._random)
@@ -193,6 +202,10 @@ class LocalCluster:
             self._snapshots[event_index, node].restore_files()
         elif disk == "empty":
             shutil.rmtree(data_path, ignore_errors=True)
+
+    def _reap_killed_node(self, node: int) -> None:
+        if process := self._killed_processes.pop(node, None):
+            self._kill_process(process)
 
     def _start_node(self, node: int) -> None:
         if self._has_node_faults:
