@@ -38,7 +38,7 @@ class Body(NamedTuple):
 
 
 @kernel
-def encode_bodies(
+def _encode_bodies(
     tables: TablesReference,
     token_bits: NDArray[np.uint16],
     selected: NDArray[np.int64],
@@ -112,7 +112,7 @@ class UploadBuilder:
     def _encode_tokens(
         self, view: TrackedView, indices: NDArray[np.int64], summary: bytes, grant: Grant
     ) -> list[bytes]:
-        buffer, offsets = encode_bodies(
+        buffer, offsets = _encode_bodies(
             (self._long_range_bundle if grant.is_long_range else self._bundle).reference,
             view.token_bits,
             indices,

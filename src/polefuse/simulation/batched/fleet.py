@@ -1,11 +1,13 @@
 """The poles of one sector, whose uploads are built a frame at a time. It performs no I/O."""
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.codec.bundle import ModelBundle
+from polefuse.codec.tables import TablesReference
 from polefuse.config.pole_file import PoleFile
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.native.ciphers import Operation
@@ -18,7 +20,7 @@ from polefuse.simulation.batched.uploads import (
     GRANT_STATE,
     POLE_STATE,
     SPENT_NS,
-    Codec,
+    Selectors,
     Views,
     accept_grants,
     build_uploads,
@@ -42,6 +44,22 @@ from polefuse.wire.upload import FRAME_WINDOW
 
 # By node ID: the newest frame that each pole row has uploaded to it.
 _UploadFrames = dict[int, NDArray[np.int64]]
+
+
+class _Encoder(NamedTuple):
+    """The arguments of build_uploads for one bundle."""
+
+    bundle_tag: int
+    selectors: Selectors
+    tables: TablesReference
+    long_range_tables: TablesReference
+
+
+def _create_encoder(bundle: ModelBundle, pole_count: int) -> _Encoder:
+    states = np.zeros((pole_count, TOKENS_PER_POLE), TOKEN_STATE)
+    selectors = states, load_networks().token, build_default_hint()
+    references = bundle.reference, derive_long_range_bundle(bundle).reference
+    return _Encoder(compute_bundle_tag(bundle.hash), selectors, *references)
 
 
 class _HelloAgent(PoleAgent):
@@ -105,18 +123,8 @@ class BatchedFleet(AgentFleet):
         self._due_ns = self._grant_states["due_ns"]
         self._due_ns[:] = SPENT_NS
         self._upload_frames: _UploadFrames = {}
-        self._ranking = load_networks().token, build_default_hint()
         bundles = [context.bundle, *(bundle for _, bundle in context.rollouts)]
-        self._bundles = {item.hash: (item, derive_long_range_bundle(item)) for item in bundles}
-        self._codecs: list[Codec] = [
-            (
-                compute_bundle_tag(bundle.hash),
-                bundle.reference,
-                long_range_bundle.reference,
-                np.zeros((pole_count, TOKENS_PER_POLE), TOKEN_STATE),
-            )
-            for bundle, long_range_bundle in self._bundles.values()
-        ]
+        self._encoders = {item.hash: _create_encoder(item, pole_count) for item in bundles}.values()
         self._hellos: list[Datagram] = []
         self._unsent: list[Datagrams] = []  # each sorted by sent_ns
 
@@ -124,7 +132,7 @@ class BatchedFleet(AgentFleet):
         """Take datagrams, each of which counts from its delivered_ns."""
         payloads, table = downlink.list_payloads(), downlink.table
         for index, payload in enumerate(payloads):
-            if payload[0] != GRANT_TYPE:
+            if payload and payload[0] != GRANT_TYPE:
                 row, _, _, delivered_ns, _, _ = table.item(index)
                 self._scheduler.call_at(delivered_ns, self.receive_datagram, row, payload)
         if len(grants := read_grants(self._keys, payloads)):
@@ -162,9 +170,9 @@ class BatchedFleet(AgentFleet):
         context = self._context
         views = self._read_views(frame - context.warm_up_frame)
         rings, capture_ns = (self._grant_states, self._grants), context.layout.get_capture_ns(frame)
-        for codec in self._codecs:
+        for encoder in self._encoders:
             table, content = build_uploads(
-                self._poles, *rings, frame, capture_ns, end_ns, views, codec, self._ranking
+                self._poles, *rings, frame, capture_ns, end_ns, views, *encoder
             )
             self._unsent.append(Datagrams(table, content.tobytes()).sort_by("sent_ns"))
             for node in set(table["node"].tolist()):
@@ -181,7 +189,7 @@ class BatchedFleet(AgentFleet):
 
     def _power_off(self, rows: list[int]) -> None:
         super()._power_off(rows)
-        for table in (self._poles, *(codec[-1] for codec in self._codecs)):
+        for table in (self._poles, *(item.selectors[0] for item in self._encoders)):
             table[rows] = np.zeros((), table.dtype)
         self._grant_states[:, rows] = 0, 0, SPENT_NS
         for frames in self._upload_frames.values():

@@ -1,5 +1,6 @@
 """A world that several sectors share, with its poles' views already tracked."""
 
+import itertools
 import math
 import mmap
 import time
@@ -17,6 +18,7 @@ from polefuse.pole.encoder import EncoderOutput
 from polefuse.pole.images import take_view
 from polefuse.pole.tracker import NO_ROW, TOKEN, TOKEN_SOURCE
 from polefuse.pole.views import ViewMonitor
+from polefuse.simulation.batched.code_cache import allocate_code_cache
 from polefuse.simulation.batched.uploads import VIEW_STATE, Views
 from polefuse.simulation.recording.expectations import tabulate_truth
 from polefuse.simulation.replay.world import World
@@ -30,6 +32,7 @@ _SLOT_COUNT: Final = 40
 _LEAD_FRAME_COUNT: Final = 20
 # Frames are computed, and their ground truth is recorded, in batches.
 _BATCH_FRAME_COUNT: Final = 10
+_CACHE_COUNT: Final = 2
 _POLL_INTERVAL_S: Final = 0.002
 
 
@@ -67,7 +70,13 @@ class TrackedViewRing:
         states = _allocate_shared(VIEW_STATE, *shape[:2])
         token_bits = _allocate_shared(np.uint16, *shape, token_width)
         tokens, sources = _allocate_shared(TOKEN, *shape), _allocate_shared(TOKEN_SOURCE, *shape)
-        self._slots: list[Views] = list(zip(states, token_bits, tokens, sources, strict=True))
+        # Each reading process fills its own copy of the caches.
+        caches = itertools.cycle(
+            [allocate_code_cache(pole_count, token_width) for _ in range(_CACHE_COUNT)]
+        )
+        self._slots: list[Views] = list(
+            zip(states, token_bits, tokens, sources, caches, strict=False)
+        )
         # The last slot has the empty roads before the warm-up.
         states["has_image"][-1], tokens["source_row"][-1] = True, NO_ROW
         self._written_count = _allocate_shared(np.int64, 1)
@@ -77,7 +86,7 @@ class TrackedViewRing:
     ) -> None:
         """Append the views that monitors make of outputs. Both are by pole row."""
         step = int(self._written_count[0])
-        states, token_bits, tokens, sources = self._slots[step % _SLOT_COUNT]
+        states, token_bits, tokens, sources, _ = self._slots[step % _SLOT_COUNT]
         # NumPy would copy structured rows field by field.
         token_bytes, source_bytes = tokens.view(np.uint8), sources.view(np.uint8)
         for row, (monitor, output) in enumerate(zip(monitors, outputs, strict=True)):

@@ -23,8 +23,9 @@ from polefuse.planner.hints import HINT_HEADER_BYTES, skips_frame
 from polefuse.planner.networks import Weights
 from polefuse.planner.value import Record, Records
 from polefuse.pole.selection import OMISSION_FRAMES, select_view_tokens
-from polefuse.pole.upload_builder import encode_bodies
+from polefuse.simulation.batched.code_cache import CodeCache, encode_cached_tokens
 from polefuse.simulation.radio.datagrams import DATAGRAM
+from polefuse.wire.body import assign_datagrams, write_bodies
 from polefuse.wire.grant import GrantLimits
 from polefuse.wire.sizes import (
     DATAGRAM_OVERHEAD_BYTES,
@@ -61,12 +62,10 @@ POLE_STATE: Final = np.dtype(
 # [frame % FRAME_WINDOW, pole], like the GRANT that it describes.
 GRANT_STATE: Final = np.dtype([("frame", "i8"), ("arrival_ns", "i8"), ("due_ns", "i8")])
 VIEW_STATE: Final = np.dtype([("view_code", "u1"), ("has_image", "?")])
-# By pole: a VIEW_STATE, and the token_bits, tokens and sources of a TrackedView.
-Views = tuple[Records, NDArray[np.uint16], Records, Records]
-# A bundle's tag, its tables for the normal and the long range, and TOKEN_STATE [pole, token].
-Codec = tuple[int, TablesReference, TablesReference, Records]
-# The token network's weights, and the hint for a grant without one.
-Ranking = tuple[Weights, Bytes]
+# By pole: a VIEW_STATE, and the token_bits, tokens and sources of a TrackedView; then their codes.
+Views = tuple[Records, NDArray[np.uint16], Records, Records, CodeCache]
+# TOKEN_STATE [pole, token], the token network's weights, and the hint for a grant without one.
+Selectors = tuple[Records, Weights, Bytes]
 
 _WINDOW_REQUEST_FRAMES: Final = 2
 _LAST_SEEING_CODE: Final = int(ViewState.NO_NEW_IMAGE)
@@ -124,13 +123,12 @@ def _spend_grant(
     grant: Record,
     limits: GrantLimits,
     views: Views,
-    codec: Codec,
-    ranking: Ranking,
+    selectors: Selectors,
+    tables: TablesReference,
 ) -> tuple[Bytes, NDArray[np.int64], int]:
-    """Return the bodies and their offsets as encode_bodies does, and the view code."""
-    view_states, token_bits, tokens, sources = views
-    _, tables, long_range_tables, token_states = codec
-    weights, hint = ranking
+    """Return the bodies and their offsets as write_bodies does, and the view code."""
+    view_states, token_bits, tokens, sources, cache = views
+    token_states, weights, hint = selectors
     if grant["hint_lengths"] >= HINT_HEADER_BYTES:
         hint = grant["hints"][: grant["hint_lengths"]]
     view_code, token_rates = np.int64(view_states[row]["view_code"]), grant["token_rates"][:]
@@ -155,8 +153,22 @@ def _spend_grant(
     can_see = view_code & ~TRUNCATED_FLAG <= _LAST_SEEING_CODE
     if can_see and 0 <= frame - pole["omission_frame"] < OMISSION_FRAMES:
         view_code |= TRUNCATED_FLAG
-    tables = long_range_tables if grant["is_long_range"] else tables
-    bodies, offsets = encode_bodies(tables, token_bits[row], indices, summary, token_rates, limits)
+    byte_limit, wildcard_count, wildcard_rate, protection, extra_bytes = limits
+    indices, rates, token_counts = assign_datagrams(
+        indices,
+        token_rates,
+        wildcard_count,
+        wildcard_rate,
+        len(summary),
+        protection,
+        byte_limit,
+        extra_bytes,
+    )
+    variant = 2 * grant["bundle_tags"] + grant["is_long_range"]
+    codes = encode_cached_tokens(
+        cache, row, frame, variant, tables, token_bits[row], indices, rates
+    )
+    bodies, offsets = write_bodies(indices, rates, token_counts, codes, summary)
     return bodies, offsets, int(view_code)
 
 
@@ -169,16 +181,18 @@ def build_uploads(
     capture_ns: int,
     end_ns: int,
     views: Views,
-    codec: Codec,
-    ranking: Ranking,
+    bundle_tag: int,
+    selectors: Selectors,
+    tables: TablesReference,
+    long_range_tables: TablesReference,
 ) -> tuple[Records, Bytes]:
-    """Spend the grants of frame under codec that are due before end_ns; return the datagrams."""
+    """Spend the grants of frame and bundle_tag that are due before end_ns."""
     slot, rows, row_count = frame % FRAME_WINDOW, np.empty(len(poles), np.int64), 0
     capacity, byte_capacity = 0, MAX_DATAGRAM_WIRE_BYTES
     for row, state in enumerate(states[slot]):
         grant, pole = grants[slot, row], poles[row]
         if state["due_ns"] >= end_ns or (
-            state["frame"] == frame and grant["bundle_tags"] != codec[0]
+            state["frame"] == frame and grant["bundle_tags"] != bundle_tag
         ):
             continue
         is_usable = state["frame"] == frame and state["due_ns"] < capture_ns + LATEST_CLOSE_NS
@@ -209,7 +223,14 @@ def build_uploads(
             pole["extra_header_bytes"] + tag_bytes - UPLOAD_TAG_BYTES,
         )
         bodies, offsets, view_code = _spend_grant(
-            pole, row, frame, grant, limits, views, codec, ranking
+            pole,
+            row,
+            frame,
+            grant,
+            limits,
+            views,
+            selectors,
+            long_range_tables if grant["is_long_range"] else tables,
         )
         ready_ns = max(states[slot, row]["arrival_ns"], capture_ns)
         lead_frames = min(grant["frame_count"], _WINDOW_REQUEST_FRAMES)

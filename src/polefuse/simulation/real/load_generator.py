@@ -37,7 +37,7 @@ from polefuse.simulation.sector_context import SectorContext, compute_attach_ns
 
 _FORK_NS_PER_SECTOR = {"full": 150 * MILLISECOND_NS, "batched": 75 * MILLISECOND_NS}
 # More sectors share the cost of each wake-up, but wait longer for each other.
-_SECTORS_PER_BATCHED_PROCESS = 4
+_SECTORS_PER_BATCHED_PROCESS = 6
 # The longest that a background thread keeps the interpreter from the thread with the deadlines.
 _THREAD_SWITCH_INTERVAL_S = 0.0005
 # These processes have buffers of seconds and minutes, so they yield to those with deadlines.
