@@ -170,9 +170,18 @@ class BatchedFleet(AgentFleet):
         context = self._context
         views = self._read_views(frame - context.warm_up_frame)
         rings, capture_ns = (self._grant_states, self._grants), context.layout.get_capture_ns(frame)
-        for encoder in self._encoders:
+        for bundle_tag, selectors, tables, long_range_tables in self._encoders:
             table, content = build_uploads(
-                self._poles, *rings, frame, capture_ns, end_ns, views, *encoder
+                self._poles,
+                *rings,
+                frame,
+                capture_ns,
+                end_ns,
+                views,
+                bundle_tag,
+                selectors,
+                tables,
+                long_range_tables,
             )
             self._unsent.append(Datagrams(table, content.tobytes()).sort_by("sent_ns"))
             for node in set(table["node"].tolist()):
