@@ -1,4 +1,4 @@
-"""Selects the files of the pole's distribution by following the imports of its command."""
+"""Selects the files of the pole's distribution by following the imports of its commands."""
 
 import modulefinder
 from pathlib import Path
@@ -12,7 +12,7 @@ class PoleFilesHook(BuildHookInterface):
     def initialize(self, version, build_data):
         package = SOURCE_DIRECTORY / "polefuse"
         finder = modulefinder.ModuleFinder([str(SOURCE_DIRECTORY)])
-        finder.import_hook("polefuse.cli", fromlist=["main", "pole"])
+        finder.import_hook("polefuse.cli", fromlist=["main", "pole", "camera"])
         finder.import_hook("polefuse.pole", fromlist=["*"])
         paths = [Path(module.__file__) for module in finder.modules.values() if module.__file__]
         # A module's data files lie beside it, except for the bundles.

@@ -22,6 +22,10 @@ def read_requirements(path):
     return set(tomllib.loads((ROOT / path).read_text())["project"]["dependencies"])
 
 
+def read_camera_extra(path):
+    return tomllib.loads((ROOT / path).read_text())["project"]["optional-dependencies"]["camera"]
+
+
 def test_pole_distribution_requires_exactly_what_its_modules_import():
     finder = modulefinder.ModuleFinder([str(ROOT / "src")])
     finder.import_hook("polefuse.cli", fromlist=["main", "pole"])
@@ -29,6 +33,8 @@ def test_pole_distribution_requires_exactly_what_its_modules_import():
     requirements = read_requirements("deploy/pole/pyproject.toml")
     assert requirements <= read_requirements("pyproject.toml")
     expected = {re.match(r"\w+", requirement)[0] for requirement in requirements}
+    assert read_camera_extra("deploy/pole/pyproject.toml") == read_camera_extra("pyproject.toml")
+    expected |= {"av", "cv2", "onnxruntime"}
     assert imported - sys.stdlib_module_names - {"polefuse"} == expected
 
 

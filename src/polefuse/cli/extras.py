@@ -7,11 +7,12 @@ from polefuse.errors import InputError
 
 
 @contextmanager
-def require_extra(extra: str) -> Iterator[None]:
-    """Turn a failed import into one line that says how to install extra."""
+def require_extra(extra: str, project: str = ".") -> Iterator[None]:
+    """Turn a failed import into one line that says how to install extra of project."""
     try:
         yield
     except ModuleNotFoundError as error:
+        command = f'pip install "{project}[{extra}]"'
         raise InputError(
-            f'{error.name} is not installed; in a clone of polefuse, run: pip install ".[{extra}]"'
+            f"{error.name} is not installed; in a clone of polefuse, run: {command}"
         ) from None

@@ -23,6 +23,7 @@ COMMAND_SUMMARIES = {
     "serve": "Run one node of a site.",
     "compile": "Compile the kernels ahead, so that nodes and runs start at once.",
     "pole": "Run the agent of one pole.",
+    "camera": "Take snapshots from a pole's cameras, and check their calibration.",
     "simulate": "Run simulated poles, radio and subscribers against a site's nodes.",
     "subscribe": "Print an intersection's results as they arrive.",
     "get": "Print one saved result.",
@@ -71,7 +72,7 @@ def build_application(invoked_name: str | None) -> typer.Typer:
     for name, summary in COMMAND_SUMMARIES.items():
         module_name = f"polefuse.cli.{name.replace('-', '_')}"
         if not importlib.util.find_spec(module_name):
-            continue  # The pole's distribution has only one command.
+            continue  # The pole's distribution has only its own commands.
         if name != invoked_name:
             application.command(name, help=summary)(lambda: None)
             continue

@@ -10,6 +10,7 @@ from typing import Annotated, cast
 
 import typer
 
+from polefuse.cli.camera import require_camera_extra
 from polefuse.config.pole_file import load_pole_file
 from polefuse.errors import InputError
 from polefuse.pole.detections import DetectionEncoder
@@ -55,6 +56,19 @@ def _run_on_standard_input(path: Path, bundle: str | None) -> None:
     raise typer.Exit(1)
 
 
+def _run_on_cameras(path: Path, camera_path: Path, bundle: str | None) -> None:
+    """Run the agent until a thread of the camera pipeline fails, which is an error."""
+    with require_camera_extra():
+        from polefuse.camera.pipeline import CameraPipeline
+
+    pole_file, stop_event = load_pole_file(path), threading.Event()
+    encoder = DetectionEncoder(load_pole_bundle(path, pole_file, bundle), pole_file.pole)
+    with CameraPipeline(camera_path, encoder).run_threads(stop_event):
+        run_pole(path, encoder, bundle=bundle, stop_event=stop_event)
+    print("error: the camera pipeline has failed", file=sys.stderr)
+    raise typer.Exit(1)
+
+
 def run_command(
     pole_file: Annotated[Path, typer.Argument(help="The pole's key file, from `polefuse init`.")],
     encoder: Annotated[
@@ -73,6 +87,13 @@ def run_command(
             "one line of JSON per image. The agent exits with status 1 when that input ends.",
         ),
     ] = False,
+    camera: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE.toml",
+            help="Instead of --encoder, run a detector on the cameras that this file describes.",
+        ),
+    ] = None,
     bundle: Annotated[
         str | None, typer.Option(help="A bundle name or directory, instead of the key file's.")
     ] = None,
@@ -80,12 +101,14 @@ def run_command(
     """Run the agent of one pole until SIGINT or SIGTERM."""
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("polefuse").setLevel(logging.INFO)
-    if detections == (encoder is not None):
-        raise InputError("expected exactly one of --encoder and --detections")
+    if detections + (encoder is not None) + (camera is not None) != 1:
+        raise InputError("expected exactly one of --camera, --detections and --encoder")
     load_pole_file(pole_file)  # reports a bad path before an encoder loads its weights
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        if encoder is None:
+        if camera is not None:
+            _run_on_cameras(pole_file, camera, bundle)
+        elif encoder is None:
             _run_on_standard_input(pole_file, bundle)
         else:
             run_pole(pole_file, load_encoder(encoder), bundle=bundle)

@@ -20,6 +20,8 @@ _DETECTION_KEYS: Final = _POSITION_KEYS | _LABEL_KEYS
 _OBJECT_LIST_KEYS: Final = {"detections", "objects"}
 _TOTAL_KEYS: Final = {"count", "total"}
 
+_Sigma = Annotated[float, msgspec.Meta(ge=0, le=100)]
+
 
 class _Box(msgspec.Struct, forbid_unknown_fields=True):
     x_m: float
@@ -30,6 +32,8 @@ class _Box(msgspec.Struct, forbid_unknown_fields=True):
     radial_speed_m_s: float | None = None
     length_m: float | None = None
     width_m: float | None = None
+    radial_sigma_m: _Sigma | None = None
+    tangential_sigma_m: _Sigma | None = None
 
 
 class Line(msgspec.Struct, forbid_unknown_fields=True):
@@ -69,6 +73,8 @@ def convert_boxes(items: Sequence[Mapping[str, Any]]) -> tuple[Detections, list[
     boxes: Detections = np.zeros(len(parsed), DETECTION_DTYPE)
     boxes["position_m"] = [complex(item.x_m, item.y_m) for item in parsed]
     boxes["score"] = [item.score for item in parsed]
+    sigmas_m = [(item.radial_sigma_m or 0, item.tangential_sigma_m or 0) for item in parsed]
+    boxes["variances_m2"] = np.reshape(sigmas_m, (-1, 2)) ** 2
     for item in parsed:
         if not math.isfinite(item.x_m + item.y_m):
             raise InputError(f"x_m and y_m are {item.x_m} and {item.y_m}, expected finite numbers")

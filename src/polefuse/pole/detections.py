@@ -17,7 +17,9 @@ from polefuse.codec.detection_tokens import (
     DETECTION_TOKEN_WIDTH,
     Detections,
     build_detection_tokens,
+    compute_default_variances,
 )
+from polefuse.codec.head import MAX_LOG_NOISE_FACTOR
 from polefuse.codec.sensor_calibration import (
     SensorSettings,
     calibrate_detections,
@@ -62,8 +64,12 @@ def calibrate_image(settings: SensorSettings, pole: int, image: SensorImage) -> 
     is_near = np.abs(image.detections["position_m"]) <= MAX_LONG_RANGE_M
     detections = image.detections[is_near & (not calibration.is_excluded)]
     capture_ns = image.capture_ns - round(max(calibration.latency_s, 0) * SECOND_NS)
-    detections = calibrate_detections(calibration, detections)
-    return image._replace(capture_ns=capture_ns, detections=detections)
+    calibrated = calibrate_detections(calibration, detections)
+    # A detector may know that a position is worse than usual, as when the image's border cuts it.
+    limits_m2 = math.exp(MAX_LOG_NOISE_FACTOR) * compute_default_variances(calibrated["position_m"])
+    stated_m2 = np.minimum(detections["variances_m2"], limits_m2)
+    calibrated["variances_m2"] = np.maximum(calibrated["variances_m2"], stated_m2)
+    return image._replace(capture_ns=capture_ns, detections=calibrated)
 
 
 def encode_images(

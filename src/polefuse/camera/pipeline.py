@@ -1,0 +1,182 @@
+"""Feeds a DetectionEncoder from a pole's cameras."""
+
+import contextlib
+import functools
+import logging
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, Final
+
+import av
+import cv2
+import numpy as np
+from av.video.reformatter import VideoReformatter
+
+from polefuse.camera.calibration import calibrate_camera
+from polefuse.camera.detector import Boxes, Detector, Image
+from polefuse.camera.field_of_view import compute_field_of_view, draw_region, find_inner_pixels
+from polefuse.camera.footprints import estimate_footprints
+from polefuse.camera.geometry import add_height
+from polefuse.camera.image_checks import ImageMonitor
+from polefuse.camera.settings import CameraSettings, load_camera_file
+from polefuse.camera.stream import StreamError, VideoImage, follow_camera
+from polefuse.constants import FRAME_PERIOD_S, SECOND_NS
+from polefuse.errors import InputError
+from polefuse.pole.detections import DetectionEncoder
+
+_MAX_ASPECT_ERROR: Final = 0.01
+# A stream of 10 Hz with jitter loses no image, and a faster one costs little more.
+_MIN_IMAGE_INTERVAL_S: Final = 0.8 * FRAME_PERIOD_S
+_WAIT_TIMEOUT_S: Final = 0.2
+
+logger = logging.getLogger(__name__)
+
+
+def get_snapshot_path(path: Path, camera: CameraSettings) -> Path:
+    """Return where the snapshot of camera is kept, beside the camera file at path."""
+    return path.parent / f"{camera.name}.png"
+
+
+def load_snapshot(path: Path, camera: CameraSettings) -> Image:
+    """Return the snapshot of camera, which is in the camera file at path."""
+    snapshot_path = get_snapshot_path(path, camera)
+    if not snapshot_path.is_file():
+        raise InputError(f"{snapshot_path} is missing; run `polefuse camera snapshot {path}`")
+    if (image := cv2.imread(str(snapshot_path), cv2.IMREAD_COLOR_RGB)) is None:
+        raise InputError(f"{snapshot_path} is not a readable image")
+    return np.asarray(image, np.uint8)
+
+
+class CalibratedCamera:
+    """Converts one camera's images to pole-local detections."""
+
+    def __init__(self, settings: CameraSettings, snapshot: Image, detector: Detector) -> None:
+        size_px = snapshot.shape[1], snapshot.shape[0]
+        self.settings, self.calibration = settings, calibrate_camera(settings, size_px)
+        self._detector, self._model = detector, self.calibration.model
+        self.input_size_px = detector.get_image_size_px(size_px)
+        self._input_scale = math.sqrt(math.prod(self.input_size_px) / math.prod(size_px))
+        self._region = draw_region(size_px, settings.region_px)
+        self.field_of_view_m = compute_field_of_view(self._model, self._region, self._input_scale)
+        self._monitor = ImageMonitor(snapshot, self._model, settings.freeze_timeout_s)
+        # Each keeps the tables of one conversion. Resizing is cheaper before that to RGB.
+        self._resizer, self._converter = VideoReformatter(), VideoReformatter()
+        self.locate_boxes(Boxes(np.array([[0.4, 0.8, 0.6, 0.9]]), np.ones(1), ["car"]))  # compiles
+
+    def process_frame(self, frame: av.VideoFrame, time_s: float) -> list[dict[str, Any]] | str:
+        """Return the detections in frame, or why it cannot be used. time_s is monotonic."""
+        width, height = self._model.size_px
+        if abs(frame.width * height / (frame.height * width) - 1) > _MAX_ASPECT_ERROR:
+            return f"its images are {frame.width}x{frame.height}, its snapshot {width}x{height}"
+        resized = self._resizer.reformat(frame, *self.input_size_px, threads=1)
+        converted = self._converter.reformat(resized, format="rgb24", threads=1)
+        image = np.asarray(converted.to_ndarray(), np.uint8)
+        if fault := self._monitor.find_fault(image, time_s):
+            return fault
+        try:
+            return self.locate_boxes(self._detector.detect_boxes(image))
+        except FloatingPointError as error:
+            return str(error)
+
+    def locate_boxes(self, boxes: Boxes) -> list[dict[str, Any]]:
+        """Return the detections of the boxes that stand on the ground within the region."""
+        model, boxes_px = self._model, boxes.edges * (self._model.size_px * 2)
+        centres_m, sigmas_m = estimate_footprints(model, boxes_px, boxes.names, self._input_scale)
+        # A footprint beyond the image's border belongs to the region's nearest pixel.
+        pixels = model.project_points(add_height(centres_m)).clip(0, np.subtract(model.size_px, 1))
+        return [
+            {
+                "x_m": centres_m[index, 0],
+                "y_m": centres_m[index, 1],
+                "radial_sigma_m": sigmas_m[index, 0],
+                "tangential_sigma_m": sigmas_m[index, 1],
+                "score": boxes.scores[index],
+                "class": boxes.names[index],
+            }
+            for index in np.flatnonzero(find_inner_pixels(self._region, pixels))
+        ]
+
+
+class CameraPipeline:
+    """A thread per camera decodes, and one more runs the detector on the newest images in turn."""
+
+    def __init__(self, path: Path, encoder: DetectionEncoder) -> None:
+        file = load_camera_file(path)
+        snapshots = [load_snapshot(path, camera) for camera in file.cameras]
+        detector = Detector(file.detector)
+        self._cameras = [
+            CalibratedCamera(camera, snapshot, detector)
+            for camera, snapshot in zip(file.cameras, snapshots, strict=True)
+        ]
+        self._encoder, self._condition = encoder, threading.Condition()
+        # At most one item per camera, in the order in which the cameras began to wait.
+        self._pending: dict[CalibratedCamera, VideoImage | StreamError] = {}
+        self._states: dict[CalibratedCamera, str] = {}  # as last logged
+        for camera in self._cameras:
+            encoder.set_field_of_view(camera.field_of_view_m, camera.settings.name)
+            encoder.submit_image(None, 0, camera.settings.name)
+
+    @contextlib.contextmanager
+    def run_threads(self, stop_event: threading.Event) -> Iterator[None]:
+        """Feed the encoder within the context. A thread that fails sets stop_event."""
+
+        def run_task(task: Callable[[threading.Event], None]) -> None:
+            try:
+                task(stop_event)
+            finally:
+                stop_event.set()
+
+        tasks: list[Callable[[threading.Event], None]] = [self._run_detector]
+        for camera in self._cameras:
+            publish = functools.partial(self._replace_pending, camera)
+            tasks.append(functools.partial(follow_camera, camera.settings, publish))
+        threads = [threading.Thread(target=run_task, args=[task], daemon=True) for task in tasks]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            stop_event.set()
+            for thread in threads:  # native code that outlives the interpreter would abort it
+                thread.join()
+
+    def _replace_pending(self, camera: CalibratedCamera, item: VideoImage | StreamError) -> None:
+        with self._condition:
+            self._pending[camera] = item
+            self._condition.notify()
+
+    def _run_detector(self, stop_event: threading.Event) -> None:
+        due_times_s = dict.fromkeys(self._cameras, 0.0)
+        while not stop_event.is_set():
+            with self._condition:
+                if not self._condition.wait_for(lambda: self._pending, _WAIT_TIMEOUT_S):
+                    continue
+                camera = next(iter(self._pending))
+            stop_event.wait(max(due_times_s[camera] - time.monotonic(), 0))
+            with self._condition:
+                item = self._pending.pop(camera)
+            due_times_s[camera] = time.monotonic() + _MIN_IMAGE_INTERVAL_S
+            self._submit_item(camera, item)
+
+    def _submit_item(self, camera: CalibratedCamera, item: VideoImage | StreamError) -> None:
+        name = camera.settings.name
+        if isinstance(item, StreamError):
+            self._report_fault(camera, f"its source is lost: {item}")
+        elif isinstance(detections := camera.process_frame(item.frame, time.monotonic()), str):
+            self._report_fault(camera, detections)
+        else:
+            self._encoder.submit_image(detections, round(item.capture_s * SECOND_NS), name)
+            clock = "the camera's clock" if item.has_camera_time else "their arrival"
+            self._log_state(camera, logging.INFO, f"working, with images timed by {clock}")
+
+    def _report_fault(self, camera: CalibratedCamera, fault: str) -> None:
+        self._encoder.submit_image(None, 0, camera.settings.name)
+        self._log_state(camera, logging.WARNING, f"blind, because {fault}")
+
+    def _log_state(self, camera: CalibratedCamera, level: int, state: str) -> None:
+        if self._states.get(camera) != state:
+            self._states[camera] = state
+            logger.log(level, "camera %s: %s", camera.settings.name, state)
