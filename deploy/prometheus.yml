@@ -2,7 +2,7 @@
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
-rule_files: [alerts.yml, ntcip-alerts.yml]
+rule_files: [alerts.yml, ntcip-alerts.yml, archive-alerts.yml]
 scrape_configs:
   - job_name: polefuse
     scheme: https
@@ -14,3 +14,6 @@ scrape_configs:
     authorization: {credentials_file: ntcip.token}
     static_configs:
       - targets: ["alpha:7390", "beta:7390"]
+  - job_name: polefuse-archive
+    static_configs:
+      - targets: ["delta:7391"]

@@ -8,6 +8,7 @@ import typer
 
 from polefuse.cli import report
 from polefuse.cli.scenario_options import (
+    ArchiveOption,
     OutputOption,
     OverridesOption,
     ScenarioArgument,
@@ -35,6 +36,7 @@ def run_command(
         typer.Option(help="real: processes, sockets and disks. virtual: deterministic and faster."),
     ] = Clock.REAL,
     overrides: OverridesOption = None,
+    has_archive: ArchiveOption = False,
 ) -> None:
     """Start nodes, radio, poles and subscribers, play a scenario, and print the report.
 
@@ -46,10 +48,12 @@ def run_command(
         bundle = prepare_scenario(scenario, progress)
         with open_output_directory(output, scenario) as output_directory:
             if clock is Clock.REAL:
-                run_real(scenario, bundle, output_directory, progress)
+                run_real(scenario, bundle, output_directory, progress, has_archive=has_archive)
             else:
                 with contextlib.closing(VirtualRun(scenario, bundle, output_directory)) as run:
-                    run.play_scenario(progress)
+                    run.play_scenario(
+                        progress, output_directory / "archive" if has_archive else None
+                    )
             record_baselines(scenario, bundle, output_directory)
             progress.close()
             progress.print_message(f"Writing report.json and report.html to {output_directory}")

@@ -30,6 +30,9 @@ OverridesOption = Annotated[
         "--set", metavar="KEY=VALUE", help="Override a scenario key: site.budget_mbit_s=0.5."
     ),
 ]
+ArchiveOption = Annotated[
+    bool, typer.Option("--archive", help="Write an archive to archive/ in the output directory.")
+]
 OutputOption = Annotated[
     Path | None,
     typer.Option(

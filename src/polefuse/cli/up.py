@@ -3,6 +3,7 @@
 import shlex
 
 from polefuse.cli.scenario_options import (
+    ArchiveOption,
     OutputOption,
     OverridesOption,
     ScenarioArgument,
@@ -18,7 +19,10 @@ from polefuse.simulation.scenario_file import load_scenario
 
 
 def run_command(
-    source: ScenarioArgument = None, output: OutputOption = None, overrides: OverridesOption = None
+    source: ScenarioArgument = None,
+    output: OutputOption = None,
+    overrides: OverridesOption = None,
+    has_archive: ArchiveOption = False,
 ) -> None:
     """Run a local cluster with simulated poles until SIGINT or SIGTERM, without records.
 
@@ -38,4 +42,6 @@ def run_command(
         check_output_directory(output)
         bundle = prepare_scenario(scenario, progress)
         with open_output_directory(output, scenario) as output_directory:
-            run_real(scenario, bundle, output_directory, progress, announce_site)
+            run_real(
+                scenario, bundle, output_directory, progress, announce_site, has_archive=has_archive
+            )

@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 from http import HTTPStatus
 from pathlib import Path
-from typing import Final
+from typing import Final, Literal
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -36,6 +36,14 @@ _FINAL_STATUSES: Final = (
 )
 
 
+class HistoryGap(msgspec.Struct, frozen=True):
+    """The frames from first_frame to before stop_frame, which a replica will never serve."""
+
+    reason: Literal["before_start", "expired", "lost"]
+    first_frame: int
+    stop_frame: int
+
+
 class RequestError(InputError):
     """The service refused a request: 401 wrong token, 404 unknown, 410 expired."""
 
@@ -45,12 +53,14 @@ class RequestError(InputError):
         message: str,
         intersection_names: Mapping[int, str] | None = None,
         site_revision: int = 0,
+        gap: HistoryGap | None = None,
     ) -> None:
         super().__init__(f"{message} (HTTP {http_status})")
         self.http_status = http_status
         # By ID, those of a limited token that was refused the topology.
         self.intersection_names = intersection_names or {}
         self.site_revision = site_revision  # of intersection_names; 0 if the node sent none
+        self.gap = gap  # at which a request for history starts
 
 
 class ServiceUnavailableError(ConnectionError):
@@ -61,6 +71,7 @@ class _ErrorBody(msgspec.Struct):
     error: str
     intersection_names: dict[int, str] = {}
     site_revision: int = 0
+    gap: HistoryGap | None = None
 
 
 async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
@@ -71,7 +82,9 @@ async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
     except msgspec.DecodeError:
         raise ServiceUnavailableError(f"HTTP {response.status}, not from a polefuse node") from None
     if response.status in _FINAL_STATUSES:
-        raise RequestError(response.status, body.error, body.intersection_names, body.site_revision)
+        raise RequestError(
+            response.status, body.error, body.intersection_names, body.site_revision, body.gap
+        )
     raise ServiceUnavailableError(f"{body.error} (HTTP {response.status})")
 
 

@@ -21,6 +21,7 @@ CLUSTER_FILE_NAME = "cluster.json"
 _SCENARIO_FILE_NAME = "resolved-scenario.json"
 _OUTPUT_NAMES = (
     CLUSTER_FILE_NAME,
+    "archive",
     "nodes",
     "records",
     "report.html",

@@ -58,12 +58,25 @@ def _parse_integer(name: str, text: str | None) -> int:
     return max(-1, min(int(text), MAX_FRAME - 1))
 
 
-def _build_read_error(status: ReadStatus, frame: int, stop_frame: int = 0) -> ApiError:
+def _build_read_error(
+    status: ReadStatus, frame: int, stop_frame: int = 0, **fields: object
+) -> ApiError:
     http_status, description = READ_ERRORS[status]
     if stop_frame and status is ReadStatus.LOST:
         message = f"frame {frame} {description}; the loss ends before frame {stop_frame}"
-        return ApiError(http_status, message, next_frame=stop_frame)
-    return ApiError(http_status, f"frame {frame} {description}")
+        return ApiError(http_status, message, next_frame=stop_frame, **fields)
+    return ApiError(http_status, f"frame {frame} {description}", **fields)
+
+
+def _build_history_error(driver: SectorDriver, answer: ReadAnswer, frame: int) -> ApiError:
+    """Return the error for frame. It has a gap if this replica will never serve that frame."""
+    stop_frame = answer.stop_frame
+    if answer.status is ReadStatus.EXPIRED:
+        stop_frame = max(driver.get_replication_status().first_retained_frame, frame + 1)
+    elif answer.status not in (ReadStatus.LOST, ReadStatus.BEFORE_START):
+        return _build_read_error(answer.status, frame)
+    gap = {"reason": answer.status.name.lower(), "first_frame": frame, "stop_frame": stop_frame}
+    return _build_read_error(answer.status, frame, stop_frame, gap=gap)
 
 
 def _select_binary_type(request: web.Request, offered: list[str]) -> str | None:
@@ -250,7 +263,7 @@ class ResultEndpoints:
             answer = await self._read_outcomes(driver, frame, last_frame)
             if answer.status != ReadStatus.FOUND:
                 if not response.prepared:
-                    raise _build_read_error(answer.status, frame, answer.stop_frame)
+                    raise _build_history_error(driver, answer, frame)
                 break
             if not response.prepared:
                 await _start_response(request, response)

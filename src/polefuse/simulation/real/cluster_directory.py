@@ -12,6 +12,14 @@ class ClusterDirectory(NamedTuple):
         return self.path / "site"
 
     @property
+    def archive_path(self) -> Path:
+        return self.path / "archive"
+
+    @property
+    def archiver_log_path(self) -> Path:
+        return self.path / "nodes" / "archiver.log"
+
+    @property
     def fault_board_path(self) -> Path:
         return self.path / "nodes" / "faults"
 

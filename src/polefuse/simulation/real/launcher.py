@@ -16,6 +16,7 @@ from polefuse.simulation.faults import FaultSchedule
 from polefuse.simulation.links import list_link_events
 from polefuse.simulation.output_directory import CLUSTER_FILE_NAME
 from polefuse.simulation.progress import ProgressDisplay
+from polefuse.simulation.real.archiver import run_archiver
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
 from polefuse.simulation.real.load_generator import (
     LoadGenerator,
@@ -45,6 +46,8 @@ def run_real(
     output_directory: Path,
     progress: ProgressDisplay,
     announce_site: Callable[[Site, str], None] | None = None,
+    *,
+    has_archive: bool = False,
 ) -> None:
     """Play scenario and write its records. Every process has ended when this returns or raises.
 
@@ -81,11 +84,19 @@ def run_real(
         if history.changes:
             load.start_process("admin", lambda: apply_site_changes(contexts[0], site_directory))
 
+        archiver_id = None
+        if has_archive:
+            archiver_id = stack.enter_context(
+                run_archiver(
+                    directory, contexts[0].recorded_frames, watchdog, progress.print_message
+                )
+            )
+
         token = site_directory.load_token("subscriber")
         schedule = FaultSchedule(scenario, cluster)
 
         def publish_cluster() -> None:
-            _write_cluster_file(directory.path, site, token, cluster.process_ids)
+            _write_cluster_file(directory.path, site, token, cluster.process_ids, archiver_id)
             if announce_site:
                 announce_site(site, token)
 
@@ -95,7 +106,7 @@ def run_real(
             cluster.update_links(offset_ns)
             is_published = (directory.path / CLUSTER_FILE_NAME).exists()
             if is_published and cluster.process_ids != previous_ids:
-                _write_cluster_file(directory.path, site, token, cluster.process_ids)
+                _write_cluster_file(directory.path, site, token, cluster.process_ids, archiver_id)
 
         monitor = RunMonitor(contexts[0], load, cluster.sample_usage, progress)
         monitor.loop.call_at(contexts[0].start_ns + _SERVING_OFFSET_NS, publish_cluster)
@@ -123,7 +134,9 @@ def _reserve_site(scenario: Scenario) -> Iterator[SiteHistory]:
         yield build_simulated_site(scenario, addresses)
 
 
-def _write_cluster_file(path: Path, site: Site, token: str, process_ids: dict[int, int]) -> None:
+def _write_cluster_file(
+    path: Path, site: Site, token: str, process_ids: dict[int, int], archiver_id: int | None
+) -> None:
     sectors = [
         {
             "index": sector.id,
@@ -136,5 +149,6 @@ def _write_cluster_file(path: Path, site: Site, token: str, process_ids: dict[in
         for sector in site.sectors
     ]
     nodes = [{"index": node, "pid": process_ids[node]} for node in sorted(process_ids)]
-    content = {"api_token": token, "nodes": nodes, "sectors": sectors}
+    content: dict[str, object] = {"api_token": token, "nodes": nodes, "sectors": sectors}
+    content |= {"archiver": {"pid": archiver_id}} if archiver_id else {}
     replace_file(path / CLUSTER_FILE_NAME, json.dumps(content), SECRET_MODE)

@@ -71,14 +71,18 @@ class VirtualRun:
         self.pool = SectorPool(contexts, create_simulation, process_count or _count_cores())
         self._schedule = FaultSchedule(scenario, _VirtualCluster(self.pool))
 
-    def play_scenario(self, progress: ProgressDisplay) -> None:
-        """Play to the end, make the final reread and complete the records."""
+    def play_scenario(
+        self, progress: ProgressDisplay, archive_directory: Path | None = None
+    ) -> None:
+        """Play to the end, make the final reread, and complete the records and the archive."""
         for offset_ns in self._schedule.list_offsets_ns():
             if self._start_ns + offset_ns < self._end_ns:
                 self._run_until(self._start_ns + offset_ns, progress)
                 self._schedule.apply_next_step()
         self._run_until(self._end_ns, progress)
-        self.pool.map_sectors(partial(_finish_sector, self._schedule.resolved_nodes))
+        self.pool.map_sectors(
+            partial(_finish_sector, self._schedule.resolved_nodes, archive_directory)
+        )
 
     def summarize_sectors(self) -> list[SectorSummary]:
         """Score the records in memory, after play_scenario."""
@@ -111,8 +115,14 @@ def summarize_scenario(
         return run.summarize_sectors()
 
 
-def _finish_sector(resolved_nodes: dict[int, int], simulation: SectorSimulation) -> None:
+def _finish_sector(
+    resolved_nodes: dict[int, int], archive_directory: Path | None, simulation: SectorSimulation
+) -> None:
     simulation.finish_records(resolved_nodes)
+    if archive_directory:
+        from polefuse.simulation.virtual.archiver import archive_sector  # slow to import
+
+        archive_sector(archive_directory, simulation)
     if isinstance(simulation.records, RecordWriter):
         simulation.records.close()
 

@@ -6,7 +6,7 @@ from random import Random
 from polefuse.constants import SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.pole.encoder import EncoderOutput
-from polefuse.replication.interface import Effects, Permit
+from polefuse.replication.interface import Effects, Permit, ReadAnswer
 from polefuse.sector.settings import SectorSettings, build_sector_settings
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.memory_disk import DiskSnapshot
@@ -64,6 +64,10 @@ class SectorSimulation:
         self._subscribers.reread_history()
         self._record_datagrams()
         record_expectations(self.records, self.context, resolved_nodes)
+
+    def read_outcomes(self, frames: range) -> ReadAnswer | None:
+        """Return a replica's answer for the first of frames, advancing the scheduler."""
+        return self._subscribers.read_outcomes(frames)
 
     def rank_replicas(self) -> list[int]:
         members = self.migration.list_members()

@@ -62,6 +62,7 @@ class VirtualSubscribers:
         self._stalls = SubscriberStalls(context)
         self._request_ids = itertools.count()
         self._reads: dict[int, _Read] = {}
+        self._unrecorded_answers: dict[int, ReadAnswer] = {}  # by request ID
         # Rendering is a pure function of the outcome's bytes, so equal copies share one rendering.
         self._split_outcome = functools.lru_cache(maxsize=4)(list_outcome_records)
         self._get_digests = functools.cache(self._compute_digests)
@@ -103,7 +104,9 @@ class VirtualSubscribers:
         self._unrecorded = []
 
     def receive_answer(self, answer: ReadAnswer) -> None:
-        read = self._reads.pop(answer.request_id)
+        if (read := self._reads.pop(answer.request_id, None)) is None:
+            self._unrecorded_answers[answer.request_id] = answer
+            return
         if answer.status is not ReadStatus.FOUND:
             self._record_frame(read, answer.first_frame, READ_ERRORS[answer.status][0], {})
         for frame, outcome in enumerate(answer.outcomes, answer.first_frame):
@@ -125,6 +128,21 @@ class VirtualSubscribers:
         self._record_deliveries()
         self._deliveries.flush()
         self._rereads.flush()
+
+    def read_outcomes(self, frames: range) -> ReadAnswer | None:
+        """Return the first definite answer of a node for the first of frames, without a record."""
+        scheduler, frame_count = self._scheduler, min(len(frames), _READ_BATCH_FRAMES)
+        for process in [item for item in self._processes.values() if not item.faults.is_paused]:
+            request_id, deadline_ns = next(self._request_ids), scheduler.now_ns + _READ_TIMEOUT_NS
+            process.submit_input(
+                process.replica.read_outcomes, request_id, frames.start, frame_count
+            )
+            while request_id not in self._unrecorded_answers and scheduler.now_ns < deadline_ns:
+                scheduler.run_until(scheduler.now_ns + MILLISECOND_NS)
+            answer = self._unrecorded_answers.pop(request_id, None)
+            if answer and answer.status is not ReadStatus.UNKNOWN:
+                return answer
+        return None
 
     def _reread_sample(self, sample: RereadSample) -> None:
         if nodes := sorted(self._processes):

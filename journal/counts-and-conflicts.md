@@ -1,0 +1,38 @@
+# Counting and judging conflicts afterwards
+
+All figures here are from the field world, 25 intersections, seeds 7101 (600 s) and 7102 (300 s, nine killed primaries). They are the
+seeds of the fit; docs/results/studies.md has others.
+
+## Counts
+
+The first design already met the target of 1%: trim each track to its confident part, join fragments by predicted position, and take
+the directions at a circle of 26 m. Its summed errors were 0.25% and 0.49%. Directions name the leg, not positions, because in a grid
+that is turned by 29° the outer lanes would otherwise fall on another side.
+
+A scripted test showed that predicting across a gap with the mean of two velocities loses a vehicle that turns in it. The chord of the
+arc is 27% longer for a right angle, and the prediction now allows for that.
+
+## Conflicts
+
+The truth is a run of at least 5 frames in which two true boxes would collide within 1.5 s. A report is right if it matches a run of
+any length, as for alarms, and "lasting" if the run has 5 frames.
+
+I expected smoothing to decide the matter, and it did not. The best linear smoother over ±0.8 s, fitted to the truth, lowers a
+vehicle's position error only from 0.33 to 0.31 m, because the error is a bias that lasts for seconds. Velocity gains more: 0.23 to
+0.17 m/s at best, and 0.19 with the mean of a Gaussian window and the slope of the positions, which is what is used.
+
+| Judged by, on seed 7101 | Precision at 85% recall | Lasting |
+|---|--:|--:|
+| Smoothed boxes alone: expected frames on a collision course | 74.3% | 68.1% |
+| The same without pairs whose boxes overlap by 0.3 m | 75.8% | 67.2% |
+| The sum of the live hazard scores over the episode | 90.5% | 81.2% |
+| Logistic regression of 32 features, fitted on other runs | 92.9% | 83.1% |
+| Extra trees of the same | 91.6% | 83.1% |
+
+The live score wins over geometry because it knows each box's covariance and history. Smoothed boxes add what it cannot know: how long
+the course lasted, and whether the boxes went on to overlap, which real road users rarely do. Forward selection kept seven features; on both seeds
+they give 93.9% precision at 87.3% recall (82.7% lasting). Trees gained nothing, so the model stays linear. 4 to 5% of the conflicts have no
+episode at all.
+
+The first version ranked a phantom worst: two oncoming vehicles whose boxes grazed, with a time to collision of 0. The least time is now taken only
+over frames that carry at least 40% of the episode's highest weight. Its error is within 0.2 s for 80% of the conflicts.

@@ -1,0 +1,1 @@
+"""The durable archive of a site, and the queries that read it."""

@@ -1,0 +1,262 @@
+"""Finds the files that hold a period of an archive, each frame in exactly one unit."""
+
+import functools
+import itertools
+import os
+import re
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from datetime import tzinfo
+from typing import Any, Final, NamedTuple, TypeVar
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from polefuse.archive.layout import (
+    DAY_FRAMES,
+    FRAME_MS,
+    QUARTER_FRAMES,
+    SCHEMAS,
+    Unit,
+    get_intersections_path,
+    list_dates,
+    list_days,
+    list_intersection_files,
+    list_minutes,
+    list_quarters,
+    read_manifest,
+)
+from polefuse.archive.periods import convert_frame
+from polefuse.archive.store import MissingFileError, Store
+from polefuse.errors import InputError
+
+Value = TypeVar("Value")
+
+_ALL_FRAMES: Final = range(2**62)
+_ATTEMPT_COUNT: Final = 3
+_MAX_PERIOD_DAYS: Final = 3660
+
+
+class ArchivedIntersection(NamedTuple):
+    """The newest description of an intersection, which may since have been removed."""
+
+    id: int
+    sector: int
+    name: str
+    latitude: float
+    longitude: float
+    dashboard_url: str
+
+
+def count_cores() -> int:
+    """Return the number of cores that this process may use."""
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def get_array(table: Any, name: str) -> NDArray[Any]:
+    """Return a column of table without nulls. Times become frames."""
+    column = table[name]
+    if pa.types.is_timestamp(column.type):
+        return np.asarray(np.asarray(column.cast(pa.int64())) // FRAME_MS)
+    return np.asarray(column)
+
+
+class Catalog:
+    """An archive as of the time of construction, or later. intersections is by ID."""
+
+    def __init__(self, store: Store) -> None:
+        self.store, self.manifest = store, read_manifest(store)
+        self.intersections: dict[int, ArchivedIntersection] = {}
+        names = ["intersection", *ArchivedIntersection._fields[2:]]
+        for sector, revision in list_intersection_files(store):
+            table = store.read_table(get_intersections_path(sector, revision), names)
+            for key, *values in zip(*table.to_pydict().values(), strict=True):
+                self.intersections[key] = ArchivedIntersection(key, sector, *values)
+        self._get_day_sectors = functools.cache(self._list_day_sectors)
+        self._get_dates = functools.cache(lambda: list_dates(store))
+
+    def _list_day_sectors(self, first_frame: int) -> set[int]:
+        return {unit.sector for unit in list_days(self.store, first_frame)}
+
+    def select_intersections(self, names_or_ids: Sequence[str]) -> list[int]:
+        """Return the sorted IDs of names_or_ids, or all IDs if it is empty."""
+        ids = set()
+        for text in names_or_ids:
+            matches = {item.id for item in self.intersections.values() if item.name == text}
+            if number := re.fullmatch(r"(?:id:)?([0-9]{1,18})", text):
+                matches |= {int(number[1])} & self.intersections.keys()
+            if not matches:
+                raise InputError(f"{self.store.location} has no intersection {text!r:.80}")
+            if len(matches) > 1:
+                choices = " or ".join(f"id:{key}" for key in sorted(matches))
+                raise InputError(f"intersection {text!r} is ambiguous; give {choices}")
+            ids |= matches
+        return sorted(ids or self.intersections)
+
+    def list_units(self, sector: int, period: range) -> list[Unit]:
+        """Return the longest complete units that overlap period, in order."""
+        # Minutes are listed first, because each is deleted after its quarter hour has appeared.
+        minutes, units = list_minutes(self.store, sector), set[Unit]()
+        minute_dates = (unit.get_parent(DAY_FRAMES).first_frame for unit in minutes)
+        for first_frame in {*self._get_dates(), *minute_dates}:
+            day = Unit(first_frame, DAY_FRAMES, sector)
+            if day.stop_frame > period.start and first_frame < period.stop:
+                is_merged = sector in self._get_day_sectors(first_frame)
+                units.update([day] if is_merged else list_quarters(self.store, day))
+        parents = (QUARTER_FRAMES, DAY_FRAMES)
+        minutes = [unit for unit in minutes if units.isdisjoint(map(unit.get_parent, parents))]
+        return sorted(
+            unit
+            for unit in [*units, *minutes]
+            if unit.stop_frame > period.start and unit.first_frame < period.stop
+        )
+
+    def read_units(
+        self, name: str, units: Iterable[Unit], columns: Sequence[str], encoded: Sequence[str] = ()
+    ) -> Any:
+        """Return columns of table name in units. Those in encoded are dictionary arrays."""
+        tables = [self.store.read_table(unit.get_path(name), columns, encoded) for unit in units]
+        types = dict.fromkeys(encoded, pa.dictionary(pa.int32(), pa.string()))
+        fields = (SCHEMAS[name].field(column) for column in columns)
+        schema = pa.schema(field.with_type(types.get(field.name, field.type)) for field in fields)
+        return pa.concat_tables(tables or [schema.empty_table()])
+
+    def _map_sector(
+        self, function: Callable[[list[int], list[Unit]], Value], ids: list[int], period: range
+    ) -> Value:
+        sector = self.intersections[ids[0]].sector
+        for attempt in itertools.count(1):
+            try:
+                return function(ids, self.list_units(sector, period))
+            except MissingFileError:  # An archiver may have merged the minutes meanwhile.
+                if attempt == _ATTEMPT_COUNT:
+                    raise
+                self._get_dates.cache_clear()
+        raise AssertionError
+
+    def map_sectors(
+        self,
+        function: Callable[[list[int], list[Unit]], Value],
+        intersections: Collection[int],
+        period: range,
+    ) -> Iterator[Value]:
+        """Yield function(sorted IDs, units) for each sector of intersections, using all cores."""
+        groups = defaultdict(list)
+        for key in sorted(intersections):
+            groups[self.intersections[key].sector].append(key)
+        thread_count, futures = count_cores(), deque[Future[Value]]()
+        with ThreadPoolExecutor(thread_count) as threads:
+            for ids in groups.values():
+                futures.append(threads.submit(self._map_sector, function, ids, period))
+                if len(futures) > thread_count:
+                    yield futures.popleft().result()
+            while futures:
+                yield futures.popleft().result()
+
+    def find_extent(self, intersections: Collection[int]) -> range:
+        """Return the period from the first archived frame of intersections to the last."""
+
+        def find_edges(_: list[int], units: list[Unit]) -> list[int]:
+            table = self.read_units(
+                "coverage", [*units[:2], *units[-1:]], ["start_time", "stop_time"]
+            )
+            if not len(table):
+                return [units[0].first_frame, units[-1].stop_frame] if units else []
+            return [get_array(table, "start_time").min(), get_array(table, "stop_time").max()]
+
+        edges = [
+            int(frame)
+            for item in self.map_sectors(find_edges, intersections, _ALL_FRAMES)
+            for frame in item
+        ]
+        if not edges:
+            raise InputError(
+                f"{self.store.location} has no frames yet; a minute is added 10 s after its end"
+            )
+        return range(min(edges), max(edges))
+
+    def resolve_period(
+        self,
+        intersections: Collection[int],
+        first_frame: int | None,
+        stop_frame: int | None,
+        zone: tzinfo,
+    ) -> range:
+        """Return the period between the frames, which default to the archive's.
+
+        Raise InputError if it is empty, or if the archive has nothing of it.
+        """
+
+        def describe_period(period: range) -> str:
+            times = (
+                convert_frame(frame, zone).isoformat(timespec="seconds")
+                for frame in (period.start, period.stop)
+            )
+            return " to ".join(times)
+
+        if first_frame is None or stop_frame is None:
+            extent = self.find_extent(intersections)
+            period = range(
+                extent.start if first_frame is None else first_frame,
+                extent.stop if stop_frame is None else stop_frame,
+            )
+            is_archived = period.start < extent.stop and period.stop > extent.start
+        elif period := range(first_frame, stop_frame):
+            sectors = {self.intersections[key].sector for key in intersections}
+            units = (self.list_units(sector, period) for sector in sectors)
+            is_archived = any(self._has_frames(items, period) for items in units)
+        else:
+            raise InputError(
+                f"the period from {describe_period(period)} does not end after its start"
+            )
+        if not is_archived:
+            extent = self.find_extent(intersections)
+            raise InputError(
+                f"{self.store.location} lacks that period; it covers {describe_period(extent)}"
+            )
+        if len(period) > _MAX_PERIOD_DAYS * DAY_FRAMES:
+            raise InputError(
+                f"the period from {describe_period(period)} is longer than {_MAX_PERIOD_DAYS} days"
+            )
+        return period
+
+    def _has_frames(self, units: list[Unit], period: range) -> bool:
+        if len(units) > 2:
+            return True
+        try:
+            table = self.read_units("coverage", units, ["start_time", "stop_time"])
+        except MissingFileError:  # The query itself lists the units again.
+            return True
+        return bool(
+            (
+                (get_array(table, "start_time") < period.stop)
+                & (get_array(table, "stop_time") > period.start)
+            ).any()
+        )
+
+    def count_observed_frames(
+        self, ids: Sequence[int], units: Sequence[Unit], edges: NDArray[np.int64]
+    ) -> NDArray[np.int64]:
+        """Return the frames between edges in which road users were observed.
+
+        The axes are the intersection, vehicles or pedestrians, and the bin.
+        """
+        flag_names = ["observes_vehicles", "observes_pedestrians"]
+        table = self.read_units(
+            "coverage", units, ["intersection", "start_time", "stop_time", *flag_names]
+        )
+        keys, starts, stops = (get_array(table, name) for name in table.column_names[:3])
+        flags, counts = (
+            [get_array(table, name) for name in flag_names],
+            np.zeros((len(ids), 2, len(edges) - 1), np.int64),
+        )
+        for (row, key), kind in itertools.product(enumerate(ids), range(len(flags))):
+            if len(rows := np.flatnonzero((keys == key) & flags[kind])):
+                totals = np.append(0, np.cumsum(stops[rows] - starts[rows]))
+                frames = np.column_stack([starts[rows], stops[rows]]).ravel()
+                counts[row, kind] = np.diff(
+                    np.interp(edges, frames, totals.repeat(2)[1:-1]).round()
+                )
+        return counts

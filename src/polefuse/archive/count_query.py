@@ -1,0 +1,260 @@
+"""Volumes by bin, with an explicit zero wherever the road was observed and empty."""
+
+import functools
+from collections.abc import Collection, Iterator, Sequence
+from datetime import tzinfo
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from polefuse.archive.catalog import Catalog, get_array
+from polefuse.archive.csv_text import format_text, join_lines
+from polefuse.archive.layout import (
+    COUNT_KEYS,
+    CROSSWALK_MOVEMENT,
+    DAY_FRAMES,
+    MINUTE_FRAMES,
+    MOVEMENT_NAMES,
+    QUARTER_FRAMES,
+    Unit,
+    list_quarters,
+)
+from polefuse.archive.periods import BinSize, convert_frame, divide_period
+from polefuse.constants import CLASS_NAMES, PEDESTRIAN
+
+COUNT_COLUMNS: Final = (
+    "bin_start",
+    "intersection",
+    *COUNT_KEYS,
+    "volume",
+    "observed_share",
+    "intersection_name",
+)
+ALL_VALUES: Final = "all"
+_SHARE_STEPS: Final = 10_000
+_FIXED_LABELS: Final = {
+    "leg": ("north", "east", "south", "west"),
+    "movement": MOVEMENT_NAMES,
+    "class": CLASS_NAMES,
+}
+_TIME_COLUMNS: Final = {"totals": "bin_start", "counts": "bin_start", "passages": "time"}
+# Intersections are queried in groups with at most this many bins in all, which bounds the memory.
+_MAX_GROUP_BIN_COUNT: Final = 100_000
+
+
+class CountQuery(NamedTuple):
+    """keys are the COUNT_KEYS that rows are split by. An empty filter selects everything."""
+
+    intersections: Sequence[int]
+    period: range
+    zone: tzinfo
+    bin_size: BinSize = BinSize.QUARTER
+    keys: Collection[str] = COUNT_KEYS
+    movements: Collection[str] = ()
+    classes: Collection[str] = ()
+
+
+class Volumes(NamedTuple):
+    """One intersection's series. A volume is -1 if nothing was counted and nothing observed."""
+
+    intersection: int
+    labels: list[tuple[str, ...]]  # [series], the value of each of COUNT_KEYS
+    volumes: NDArray[np.int64]  # [series, bin]
+    share_steps: NDArray[np.int64]  # [series, bin], in units of 1 / _SHARE_STEPS
+
+
+def _plan_reads(
+    catalog: Catalog, units: list[Unit], period: range, edges: NDArray[np.int64]
+) -> dict[str, list[Unit]]:
+    """Return the units to read of each table: the most condensed that no edge divides."""
+    reads: dict[str, list[Unit]] = {name: [] for name in _TIME_COLUMNS}
+    ends = [frame for frame in (period.start, period.stop) if frame % QUARTER_FRAMES]
+    for unit in units:
+        inner_ends = [frame for frame in ends if unit.first_frame < frame < unit.stop_frame]
+        if unit.frame_count != DAY_FRAMES:
+            reads[
+                "passages" if inner_ends or unit.frame_count == MINUTE_FRAMES else "counts"
+            ].append(unit)
+            continue
+        is_divided = np.searchsorted(edges, unit.first_frame, "right") < np.searchsorted(
+            edges, unit.stop_frame
+        )
+        reads["counts" if is_divided else "totals"].append(unit)
+        if inner_ends:
+            quarters = list_quarters(catalog.store, unit)
+            reads["passages"] += [
+                item
+                for item in quarters
+                if any(item.first_frame < frame < item.stop_frame for frame in ends)
+            ]
+    return reads
+
+
+def _encode_labels(column: Any, labels: list[str]) -> NDArray[np.int64]:
+    """Return the index in labels of each value of a dictionary column. New values are appended."""
+    parts = [np.zeros(0, np.int64)]
+    for chunk in column.chunks:
+        values = chunk.dictionary.to_pylist()
+        labels += sorted(set(values).difference(labels))
+        parts.append(
+            np.array(list(map(labels.index, values)), np.int64).take(np.asarray(chunk.indices))
+        )
+    return np.concatenate(parts)
+
+
+def _read_volumes(
+    catalog: Catalog, query: CountQuery, ids: list[int], units: list[Unit], edges: NDArray[np.int64]
+) -> tuple[list[list[str]], NDArray[np.int64], NDArray[np.int64]]:
+    """Return each key's labels, each series' intersection index and labels, and its volumes."""
+    labels = [list(_FIXED_LABELS[key]) for key in COUNT_KEYS]
+    period, bin_count, parts = query.period, len(edges) - 1, []
+    for name, items in _plan_reads(catalog, units, period, edges).items():
+        columns = [
+            _TIME_COLUMNS[name],
+            "intersection",
+            *COUNT_KEYS,
+            *["volume"] * (name != "passages"),
+        ]
+        table = catalog.read_units(name, items, columns, COUNT_KEYS)
+        frames, keys = get_array(table, columns[0]), get_array(table, "intersection")
+        last_start = period.stop - (1 if name == "passages" else QUARTER_FRAMES)
+        is_kept = (frames >= period.start) & (frames <= last_start) & np.isin(keys, ids)
+        if not is_kept.all():
+            table, frames, keys = table.filter(is_kept), frames[is_kept], keys[is_kept]
+        codes = [
+            _encode_labels(table[key], item) for key, item in zip(COUNT_KEYS, labels, strict=True)
+        ]
+        weights = None if name == "passages" else get_array(table, "volume")
+        parts.append(
+            (
+                (np.searchsorted(ids, keys), *codes),
+                np.searchsorted(edges, frames, "right") - 1,
+                weights,
+            )
+        )
+    shape = (len(ids), *map(len, labels))
+    cells = [np.ravel_multi_index(codes, shape) for codes, _, _ in parts]
+    is_used = np.zeros(np.prod(shape), np.bool_)
+    for item in cells:
+        is_used[item] = True
+    first_cells, size = (np.cumsum(is_used) - 1) * bin_count, int(is_used.sum()) * bin_count
+    volumes = sum(
+        np.bincount(first_cells[item] + bins, weights, size)
+        for item, (_, bins, weights) in zip(cells, parts, strict=True)
+    )
+    return (
+        labels,
+        np.argwhere(is_used.reshape(shape)),
+        np.reshape(volumes, (-1, bin_count)).astype(np.int64),
+    )
+
+
+def _is_selected(query: CountQuery, movement: str, class_name: str) -> bool:
+    return all(
+        value in values or not values
+        for value, values in ((movement, query.movements), (class_name, query.classes))
+    )
+
+
+def _count_group(
+    catalog: Catalog, query: CountQuery, edges: NDArray[np.int64], ids: list[int], units: list[Unit]
+) -> list[Volumes]:
+    inner_edges = edges.clip(query.period.start, query.period.stop)
+    labels, series, volumes = _read_volumes(catalog, query, ids, units, inner_edges)
+    observed_counts = catalog.count_observed_frames(ids, units, inner_edges)
+    # A share is 0 or 1 only if it is exactly that.
+    share_steps = np.maximum(observed_counts * _SHARE_STEPS // np.diff(edges), observed_counts > 0)
+    pedestrian = CLASS_NAMES[PEDESTRIAN]
+    has_only_pedestrians = not any(
+        _is_selected(query, movement, name)
+        for movement in MOVEMENT_NAMES
+        if movement != CROSSWALK_MOVEMENT
+        for name in CLASS_NAMES
+        if name != pedestrian
+    )
+    results = []
+    for index, intersection in enumerate(ids):
+        sums: dict[tuple[str, ...], NDArray[np.int64]] = {}
+        for row in np.flatnonzero(series[:, 0] == index):
+            leg, movement, class_name = (
+                item[code] for item, code in zip(labels, series[row, 1:], strict=True)
+            )
+            if _is_selected(query, movement, class_name):
+                # Pedestrians are never added to vehicles.
+                is_crossing = movement == CROSSWALK_MOVEMENT
+                key = (
+                    leg if "leg" in query.keys else ALL_VALUES,
+                    movement if "movement" in query.keys or is_crossing else ALL_VALUES,
+                    class_name if "class" in query.keys or is_crossing else ALL_VALUES,
+                )
+                sums[key] = sums.get(key, 0) + volumes[row]
+        if not sums:
+            key = (
+                (ALL_VALUES, CROSSWALK_MOVEMENT, pedestrian)
+                if has_only_pedestrians
+                else (ALL_VALUES,) * 3
+            )
+            sums[key] = np.zeros(len(edges) - 1, np.int64)
+        steps = share_steps[index, [int(key[1] == CROSSWALK_MOVEMENT) for key in sums]]
+        matrix = np.array(list(sums.values()))
+        results.append(
+            Volumes(intersection, list(sums), np.where(matrix + steps > 0, matrix, -1), steps)
+        )
+    return results
+
+
+def _count_sector(
+    catalog: Catalog, query: CountQuery, edges: NDArray[np.int64], ids: list[int], units: list[Unit]
+) -> list[Volumes]:
+    size = max(_MAX_GROUP_BIN_COUNT // len(edges), 1)
+    groups = (ids[start : start + size] for start in range(0, len(ids), size))
+    return [item for group in groups for item in _count_group(catalog, query, edges, group, units)]
+
+
+@functools.cache
+def _format_shares() -> Any:
+    return pa.array([f",{steps / _SHARE_STEPS:g}" for steps in range(_SHARE_STEPS + 1)])
+
+
+def _format_rows(item: Volumes, name: str, bin_texts: Any) -> Any:
+    """Return the CSV lines of item, by bin and then by series."""
+    labels = pa.array(
+        [f",{item.intersection},{','.join(map(format_text, key))}," for key in item.labels]
+    )
+    bins, series = np.indices(item.volumes.T.shape, np.int32).reshape(2, -1)
+    volumes = item.volumes.T.ravel()
+    lines = pc.binary_join_element_wise(
+        bin_texts.take(bins),
+        labels.take(series),
+        pa.array(volumes, mask=volumes < 0).cast(pa.string()),
+        _format_shares().take(item.share_steps.T.ravel()),
+        f",{format_text(name)}\n",
+        "",
+        null_handling="replace",
+    )
+    return join_lines(lines)
+
+
+def iterate_count_csv(catalog: Catalog, query: CountQuery) -> Iterator[Any]:
+    """Yield the parts of a CSV file with COUNT_COLUMNS, as bytes-like objects."""
+    edges = divide_period(query.period, query.bin_size, query.zone)
+    bin_texts = pa.array(
+        [
+            convert_frame(frame, query.zone).isoformat(timespec="seconds")
+            for frame in edges[:-1].tolist()
+        ]
+    )
+
+    def format_sector(ids: list[int], units: list[Unit]) -> list[Any]:
+        items = _count_sector(catalog, query, edges, ids, units)
+        return [
+            _format_rows(item, catalog.intersections[item.intersection].name, bin_texts)
+            for item in items
+        ]
+
+    yield ",".join(COUNT_COLUMNS).encode() + b"\n"
+    for parts in catalog.map_sectors(format_sector, query.intersections, query.period):
+        yield from parts

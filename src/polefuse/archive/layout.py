@@ -1,0 +1,200 @@
+"""The tables of an archive and the paths of their files. docs/operating/archive.md describes them.
+
+A unit is one sector's minute, quarter hour or UTC day. Its coverage file is written last, and marks
+it as complete.
+"""
+
+import re
+from datetime import UTC, datetime
+from typing import Final, NamedTuple
+
+import msgspec
+import pyarrow as pa
+
+from polefuse.archive.store import DamagedFileError, MissingFileError, Store
+from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND, MILLISECOND_NS
+from polefuse.errors import InputError
+
+FORMAT_VERSION: Final = 1
+MANIFEST_PATH: Final = "archive.json"
+FRAME_MS: Final = FRAME_PERIOD_NS // MILLISECOND_NS
+MINUTE_FRAMES: Final = 60 * FRAMES_PER_SECOND
+QUARTER_FRAMES: Final = 15 * MINUTE_FRAMES
+DAY_FRAMES: Final = 24 * 60 * MINUTE_FRAMES
+CROSSWALK_MOVEMENT: Final = "crosswalk"
+MOVEMENT_NAMES: Final = ("left", "through", "right", "u_turn", CROSSWALK_MOVEMENT)
+COUNT_KEYS: Final = ("leg", "movement", "class")
+
+_TIME: Final = pa.timestamp("ms", "UTC")
+_KEYS: Final = dict.fromkeys(COUNT_KEYS, pa.string())
+_COUNTS: Final = {"bin_start": _TIME, "intersection": pa.int32(), **_KEYS, "volume": pa.int32()}
+CONFLICT_MEASURES: Final = (
+    "min_time_to_collision_s",
+    "post_encroachment_time_s",
+    "max_speed_m_s",
+    "severity",
+    "relative_speed_m_s",
+    "delta_v_m_s",
+    "x_m",
+    "y_m",
+)
+TRACK_MEASURES: Final = (
+    "score_permille",
+    "x_cm",
+    "y_cm",
+    "vx_cm_s",
+    "vy_cm_s",
+    "heading_centirad",
+    "length_dm",
+    "width_dm",
+)
+_COLUMN_TYPES: Final = {
+    "tracks": {"intersection": pa.int32(), "id": pa.int64(), "frame": pa.int64()}
+    | {"class": pa.dictionary(pa.int32(), pa.string())}
+    | dict.fromkeys(TRACK_MEASURES, pa.int32()),
+    "passages": {"time": _TIME, "intersection": pa.int32(), **_KEYS, "id": pa.int64()},
+    "counts": _COUNTS,
+    "totals": _COUNTS,
+    "conflicts": {"intersection": pa.int32(), "time": _TIME, "frame": pa.int64()}
+    | dict.fromkeys(("kind", "a_class", "b_class"), pa.string())
+    | dict.fromkeys(CONFLICT_MEASURES, pa.float32())
+    | {"a_id": pa.int64(), "b_id": pa.int64()},
+    "coverage": {"intersection": pa.int32(), "start_time": _TIME, "stop_time": _TIME}
+    | {"state": pa.string(), "observes_vehicles": pa.bool_(), "observes_pedestrians": pa.bool_()},
+    "intersections": {"intersection": pa.int32(), "revision": pa.int64(), "name": pa.string()}
+    | {"latitude": pa.float64(), "longitude": pa.float64(), "dashboard_url": pa.string()},
+}
+SCHEMAS: Final = {
+    table: pa.schema(
+        pa.field(name, item, nullable=name == "post_encroachment_time_s")
+        for name, item in types.items()
+    )
+    for table, types in _COLUMN_TYPES.items()
+}
+# In the order of writing.
+UNIT_TABLES: Final = {
+    MINUTE_FRAMES: ("passages", "conflicts", "coverage"),
+    QUARTER_FRAMES: ("passages", "counts", "conflicts", "coverage"),
+    DAY_FRAMES: ("counts", "totals", "conflicts", "coverage"),
+}
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """site_first_frame identifies the site, since its name can change."""
+
+    format_version: int
+    site_name: str = ""
+    site_first_frame: int = 0
+
+
+def _get_time(frame: int) -> datetime:
+    return datetime.fromtimestamp(frame // FRAMES_PER_SECOND, UTC)
+
+
+def format_date(frame: int) -> str:
+    """Return the partition of the UTC day of frame."""
+    return f"date={_get_time(frame).date()}"
+
+
+class Unit(NamedTuple):
+    """frame_count is a key of UNIT_TABLES, and divides first_frame."""
+
+    first_frame: int
+    frame_count: int
+    sector: int
+
+    @property
+    def stop_frame(self) -> int:
+        return self.first_frame + self.frame_count
+
+    def get_parent(self, frame_count: int) -> "Unit":
+        """Return the unit of frame_count frames in which this one starts."""
+        return Unit(self.first_frame - self.first_frame % frame_count, frame_count, self.sector)
+
+    def get_path(self, table: str) -> str:
+        date = format_date(self.first_frame)
+        if self.frame_count == DAY_FRAMES:
+            return f"days/{table}/{date}/sector-{self.sector}.parquet"
+        time = _get_time(self.first_frame)
+        if self.frame_count == MINUTE_FRAMES and table != "tracks":
+            return f"minutes/{table}/sector={self.sector}/{time:%Y%m%dT%H%M}.parquet"
+        return f"{table}/{date}/sector={self.sector}/{time:%H%M}.parquet"
+
+
+def _list_matches(store: Store, directory: str, pattern: str) -> list[str]:
+    """Return the first group of each name in directory that matches pattern."""
+    matches = map(re.compile(pattern).fullmatch, store.list_names(directory))
+    return [match[1] for match in matches if match]
+
+
+def _parse_time(text: str) -> int:
+    return int(datetime.fromisoformat(text).replace(tzinfo=UTC).timestamp()) * FRAMES_PER_SECOND
+
+
+def list_dates(store: Store, table: str = "coverage") -> list[int]:
+    """Return the first frame of each day for which table has a partition."""
+    return list(map(_parse_time, _list_matches(store, table, r"date=(\d{4}-\d\d-\d\d)")))
+
+
+def list_minutes(store: Store, sector: int, table: str = "coverage") -> list[Unit]:
+    names = _list_matches(store, f"minutes/{table}/sector={sector}", r"(\d{8}T\d{4})\.parquet")
+    return [Unit(_parse_time(name), MINUTE_FRAMES, sector) for name in names]
+
+
+def list_quarters(store: Store, day: Unit) -> list[Unit]:
+    directory = f"coverage/{format_date(day.first_frame)}/sector={day.sector}"
+    minutes = (
+        60 * int(name[:2]) + int(name[2:])
+        for name in _list_matches(store, directory, r"(\d{4})\.parquet")
+    )
+    return [
+        Unit(day.first_frame + item * MINUTE_FRAMES, QUARTER_FRAMES, day.sector) for item in minutes
+    ]
+
+
+def list_days(store: Store, first_frame: int) -> list[Unit]:
+    """Return the unit of each sector whose day from first_frame is complete."""
+    names = _list_matches(
+        store, f"days/coverage/{format_date(first_frame)}", r"sector-(\d+)\.parquet"
+    )
+    return [Unit(first_frame, DAY_FRAMES, int(name)) for name in names]
+
+
+def get_intersections_path(sector: int, revision: int) -> str:
+    return f"intersections/sector-{sector}-revision-{revision}.parquet"
+
+
+def list_intersection_files(store: Store) -> list[tuple[int, int]]:
+    """Return the sorted arguments of get_intersections_path of the files that exist."""
+    names = _list_matches(store, "intersections", r"sector-(\d+-revision-\d+)\.parquet")
+    return sorted((int(name.split("-")[0]), int(name.split("-")[2])) for name in names)
+
+
+def read_manifest(store: Store) -> Manifest:
+    """Return the manifest. Raise InputError unless this version can use the archive."""
+    try:
+        manifest = msgspec.json.decode(store.read_bytes(MANIFEST_PATH), type=Manifest)
+    except MissingFileError:
+        raise InputError(f"{store.location} is not an archive: it has no {MANIFEST_PATH}") from None
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise DamagedFileError(
+            f"{store.describe_path(MANIFEST_PATH)} is damaged: {error}"
+        ) from None
+    if manifest.format_version != FORMAT_VERSION:
+        raise InputError(
+            f"{store.location} has archive format {manifest.format_version}, but this version of "
+            f"polefuse uses format {FORMAT_VERSION}"
+        )
+    return manifest
+
+
+def create_archive(store: Store, site_name: str, site_first_frame: int) -> None:
+    """Make store the archive of this site. Raise InputError if it is that of another."""
+    content = msgspec.json.encode(Manifest(FORMAT_VERSION, site_name, site_first_frame))
+    store.create_file(MANIFEST_PATH, content + b"\n")
+    if (manifest := read_manifest(store)).site_first_frame != site_first_frame:
+        raise InputError(
+            f"{store.location} is the archive of another site, {manifest.site_name!r}, which was "
+            f"created at {_get_time(manifest.site_first_frame).isoformat()}"
+        )
+    store.delete_staged_files()

@@ -1,0 +1,215 @@
+"""Builds the rows of an archive's tables from a sector's outcomes."""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Any, Final
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from polefuse.archive.layout import CONFLICT_MEASURES, FRAME_MS, SCHEMAS, TRACK_MEASURES
+from polefuse.client.connection import HistoryGap
+from polefuse.constants import CLASS_NAMES, MILLISECOND_NS
+from polefuse.jit import kernel
+from polefuse.results.batches import OutcomeBatch
+from polefuse.results.coverage import ALL_USERS_MASK, PEDESTRIAN_BIT, PROVISIONAL_BIT, VEHICLE_BIT
+from polefuse.results.row_types import Rows
+from polefuse.results.tables import AbstainReason, HazardKind
+from polefuse.studies.conflicts import find_conflicts
+from polefuse.studies.movements import NO_MAP, Maps, list_movements
+from polefuse.studies.tracks import Tracks
+from polefuse.studies.trajectories import Trajectories
+
+# Delta coding suits tracks, and leaves little for a compressor to find.
+TRACK_FILE_OPTIONS: Final = {
+    "compression": "none",
+    "use_dictionary": ["class"],
+    "column_encoding": dict.fromkeys(
+        ("intersection", "id", "frame", *TRACK_MEASURES), "DELTA_BINARY_PACKED"
+    ),
+    "write_statistics": ["intersection"],
+    "write_batch_size": 1 << 14,
+}
+_CLASS_NAMES: Final = np.array(CLASS_NAMES)
+_KIND_NAMES: Final = np.array([kind.name.lower() for kind in HazardKind])
+_STATE_NAMES: Final = np.array(
+    ["result", *(reason.name.lower() for reason in list(AbstainReason)[1:])]
+)
+# Road users of each kind count as observed unless part of this square around the centre is not.
+_HALF_WIDTHS_M: Final = {VEHICLE_BIT: 8, PEDESTRIAN_BIT: 15}
+_MEASURE_DECIMALS: Final = 2
+_SAME_CONFLICT_FRAMES: Final = 15
+
+
+def _build_table(name: str, columns: dict[str, Any]) -> Any:
+    return pa.table(columns).select(SCHEMAS[name].names).cast(SCHEMAS[name])
+
+
+@kernel
+def _split_columns(
+    tracks: Tracks, first: int, stop: int
+) -> tuple[NDArray[np.int64], NDArray[np.int32]]:
+    """Return the 64-bit and the 32-bit columns of the tracks table, for frames first to stop."""
+    count = 0
+    for frame in tracks.frames:
+        count += first <= frame < stop
+    wide, narrow = (
+        np.empty((2, count), np.int64),
+        np.empty((2 + len(TRACK_MEASURES), count), np.int32),
+    )
+    index = 0
+    for track, intersection in enumerate(tracks.intersections):
+        for row in range(tracks.offsets[track], tracks.offsets[track + 1]):
+            if first <= tracks.frames[row] < stop:
+                item = tracks.objects[row]
+                wide[0, index], wide[1, index] = item["id"], tracks.frames[row]
+                narrow[0, index], narrow[1, index] = intersection, item["class_index"]
+                narrow[2, index] = item["score_permille"]
+                narrow[3, index], narrow[4, index] = item["x_cm"], item["y_cm"]
+                narrow[5, index], narrow[6, index] = item["vx_cm_s"], item["vy_cm_s"]
+                narrow[7, index] = item["heading_centirad"]
+                narrow[8, index] = item["length_dm"] + item["extra_length_dm"]
+                narrow[9, index] = item["width_dm"]
+                index += 1
+    return wide, narrow
+
+
+def build_track_table(tracks: Tracks, frames: range) -> Any:
+    """Return every object of frames."""
+    (ids, object_frames), (intersections, classes, *measures) = _split_columns(
+        tracks, frames.start, frames.stop
+    )
+    names = pa.DictionaryArray.from_arrays(classes, CLASS_NAMES)
+    return pa.table([intersections, ids, object_frames, names, *measures], schema=SCHEMAS["tracks"])
+
+
+def _get_ids(
+    trajectories: Trajectories, users: Rows, frames: NDArray[np.int64]
+) -> NDArray[np.uint32]:
+    return np.asarray(trajectories.samples["id"][users["start"] + frames - users["first_frame"]])
+
+
+def build_passage_table(trajectories: Trajectories, maps: Maps, frames: range) -> Any:
+    """Return each vehicle's movement and each crossing of a crosswalk in frames."""
+    movements = list_movements(trajectories, maps, frames)
+    users = trajectories.road_users[[item.road_user for item in movements]]
+    movement_frames = np.array([item.frame for item in movements], np.int64)
+    columns = {
+        "time": movement_frames * FRAME_MS,
+        "intersection": users["intersection"],
+        "leg": [item.leg for item in movements],
+        "movement": [item.name for item in movements],
+        "class": _CLASS_NAMES[users["class_index"]],
+        "id": _get_ids(trajectories, users, movement_frames),
+    }
+    return _build_table("passages", columns)
+
+
+def _select_conflicts(rows: list[dict[str, Any]], maps: Maps) -> list[int]:
+    """Return the indices of rows to keep. Of close intersections, the nearest has a conflict."""
+    kept: dict[frozenset[int], list[int]] = defaultdict(list)
+    for index in sorted(range(len(rows)), key=lambda i: math.hypot(rows[i]["x_m"], rows[i]["y_m"])):
+        row = rows[index]
+        others = kept[frozenset((row["a_id"], row["b_id"]))]
+        if not (
+            any(
+                abs(rows[other]["frame"] - row["frame"]) <= _SAME_CONFLICT_FRAMES
+                for other in others
+            )
+            or maps.get(row["intersection"], NO_MAP).is_ignored([row["x_m"]], [row["y_m"]])[0]
+        ):
+            others.append(index)
+    return sorted(itertools.chain(*kept.values()), key=lambda index: (rows[index]["frame"], index))
+
+
+def build_conflict_table(
+    batch: OutcomeBatch, trajectories: Trajectories, maps: Maps, frames: range
+) -> Any:
+    """Return the near misses of frames."""
+    margin = _SAME_CONFLICT_FRAMES
+    conflicts = find_conflicts(
+        batch, trajectories, range(frames.start - margin, frames.stop + margin)
+    )
+    conflict_frames = conflicts["frame"]
+    phases_ns = batch.phases_ns[np.searchsorted(batch.frames, conflict_frames)]
+    columns = {
+        "intersection": trajectories.road_users["intersection"][conflicts["a"]],
+        "time": conflict_frames * FRAME_MS + phases_ns // MILLISECOND_NS,
+        "frame": conflict_frames,
+        "kind": _KIND_NAMES[conflicts["kind"]],
+    }
+    for member in "ab":
+        users = trajectories.road_users[conflicts[member]]
+        columns[f"{member}_class"] = _CLASS_NAMES[users["class_index"]]
+        columns[f"{member}_id"] = _get_ids(trajectories, users, conflict_frames)
+    for name in CONFLICT_MEASURES:
+        columns[name] = pa.array(conflicts[name].round(_MEASURE_DECIMALS), from_pandas=True)
+    table = _build_table("conflicts", columns)
+    rows = table.select(["intersection", "frame", "a_id", "b_id", "x_m", "y_m"]).to_pylist()
+    indices = [index for index in _select_conflicts(rows, maps) if rows[index]["frame"] in frames]
+    return table.take(np.array(indices, np.int64))
+
+
+def _find_observed_users(batch: OutcomeBatch) -> NDArray[np.int64]:
+    """Return the user mask of what each result observes at the centre of its intersection."""
+    results, rectangles = batch.results, batch.rectangles
+    is_incomplete = results["incomplete_flag"] == 1
+    # A result of version 0.3 does not say where it is incomplete.
+    is_blind = (results["abstain_reason"] > 0) | is_incomplete & (results["has_coverage"] == 0)
+    masks = np.where(is_blind, 0, ALL_USERS_MASK)
+    rows = np.arange(len(results)).repeat(results["rectangle_count"])
+    distances_m = np.max(
+        [
+            rectangles["west_m"],
+            rectangles["south_m"],
+            -rectangles["east_m"],
+            -rectangles["north_m"],
+        ],
+        0,
+    )
+    is_known = is_incomplete[rows] | (rectangles["user_mask"] & PROVISIONAL_BIT == 0)
+    for bit, half_width_m in _HALF_WIDTHS_M.items():
+        is_hiding = (rectangles["user_mask"] & bit > 0) & (distances_m < half_width_m)
+        masks[rows[is_hiding & is_known]] &= ~bit
+    return masks
+
+
+def build_coverage_table(
+    batch: OutcomeBatch, gaps: Sequence[HistoryGap], intersections: Sequence[int], frames: range
+) -> Any:
+    """Return the periods into which frames divide. Each gap has a row for all of intersections."""
+    start, stop = np.searchsorted(batch.frames, [frames.start, frames.stop])
+    order = start + np.argsort(batch.results["intersection"][start:stop], kind="stable")
+    ids, row_frames = batch.results["intersection"][order], batch.frames[order]
+    reasons, masks = batch.results["abstain_reason"][order], _find_observed_users(batch)[order]
+    steps = np.diff([ids, row_frames - np.arange(len(order)), reasons, masks]).any(0)
+    firsts = np.flatnonzero(np.append(True, steps)[: len(order)])
+    lasts = np.flatnonzero(np.append(steps, True)[: len(order)])
+    columns = (
+        ids[firsts],
+        row_frames[firsts],
+        row_frames[lasts] + 1,
+        _STATE_NAMES[reasons[firsts]],
+        masks[firsts],
+    )
+    rows = list(zip(*(column.tolist() for column in columns), strict=True))
+    for gap in gaps:
+        first, stop = max(gap.first_frame, frames.start), min(gap.stop_frame, frames.stop)
+        if first < stop and gap.reason != "before_start":
+            rows += [(intersection, first, stop, gap.reason, 0) for intersection in intersections]
+    records = [
+        (
+            key,
+            first * FRAME_MS,
+            stop * FRAME_MS,
+            state,
+            bool(mask & VEHICLE_BIT),
+            bool(mask & PEDESTRIAN_BIT),
+        )
+        for key, first, stop, state, mask in sorted(rows)
+    ]
+    schema = SCHEMAS["coverage"]
+    return pa.Table.from_struct_array(pa.array(records, pa.struct(schema)))

@@ -1,0 +1,211 @@
+"""Archives one sector, a minute at a time.
+
+The files of a minute are a function of the saved frames around it, and existing files are kept.
+So any process can repeat any minute at any time, and the only state is the archive itself.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from typing import Final
+
+import numpy as np
+import pyarrow as pa
+
+from polefuse.archive.compaction import (
+    compact_sector,
+    delete_old_tracks,
+    is_complete,
+    write_quarter,
+    write_unit,
+)
+from polefuse.archive.layout import (
+    DAY_FRAMES,
+    MANIFEST_PATH,
+    MINUTE_FRAMES,
+    QUARTER_FRAMES,
+    SCHEMAS,
+    Unit,
+    get_intersections_path,
+    list_dates,
+    list_minutes,
+    list_quarters,
+)
+from polefuse.archive.store import Store, StoreError
+from polefuse.archive.tables import (
+    TRACK_FILE_OPTIONS,
+    build_conflict_table,
+    build_coverage_table,
+    build_passage_table,
+    build_track_table,
+)
+from polefuse.client.connection import HistoryGap
+from polefuse.config.topology import SectorTopology
+from polefuse.constants import FRAMES_PER_SECOND
+from polefuse.maps.documents import Feature
+from polefuse.maps.geometry import build_intersection_map
+from polefuse.results.batches import concatenate_batches, decode_batch, drop_early_frames
+from polefuse.results.row_types import ROW_DTYPES, OutcomeRows
+from polefuse.results.rows import encode_rows
+from polefuse.studies.movements import Maps
+from polefuse.studies.tracks import build_tracks
+from polefuse.studies.trajectories import build_trajectories
+
+HistoryEvent = tuple[int, bytes] | HistoryGap
+MapFeatures = Mapping[int, Sequence[Feature]]  # by intersection ID
+# A minute is analysed with these frames before and after it.
+LOOKBACK_FRAMES: Final = 30 * FRAMES_PER_SECOND
+LOOKAHEAD_FRAMES: Final = 10 * FRAMES_PER_SECOND
+ALL_FRAMES: Final = range(2**62)
+DEFAULT_TRACK_RETENTION_DAYS: Final = 30.0
+
+
+def compile_archive_kernels() -> None:
+    """Compile the kernels of write_minute, or load them from the cache."""
+    no_rows = (np.zeros(0, dtype) for dtype in ROW_DTYPES)
+    batch = decode_batch([(0, encode_rows(OutcomeRows("", 0, *no_rows)))], has_tokens=False)
+    tracks = build_tracks(batch)
+    build_track_table(tracks, range(0))
+    build_passage_table(trajectories := build_trajectories(tracks), {}, range(0))
+    build_conflict_table(batch, trajectories, {}, range(0))
+
+
+def _find_last_unit(store: Store, sector: int) -> Unit | None:
+    units = list_minutes(store, sector)[-1:]
+    for first_frame in reversed(list_dates(store)):
+        if quarters := list_quarters(store, Unit(first_frame, DAY_FRAMES, sector)):
+            return max([*units, quarters[-1]])
+        if units and first_frame < units[0].first_frame:
+            break
+    return max(units, default=None)
+
+
+class SectorWriter:
+    """Call resume_archive, and then write_minute with each result of get_missing_frames.
+
+    A failed call can be repeated. period is for a simulated site, whose history ends with it.
+
+    Attributes:
+        next_frame: The first frame that is not archived. It starts a minute.
+        gap_frame_counts: The frames that this object has recorded as gaps, by reason.
+        failed_compaction_count: The units that a damaged file kept from being merged last time.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        sector: SectorTopology,
+        track_retention_days: float = DEFAULT_TRACK_RETENTION_DAYS,
+        period: range = ALL_FRAMES,
+    ) -> None:
+        self.sector, self.period, self.next_frame = sector, period, 0
+        self.gap_frame_counts = Counter[str]()
+        self.failed_compaction_count = 0
+        self._store = store
+        self._retention_frames = round(track_retention_days * DAY_FRAMES)
+        self._intersection_rows: list[tuple[object, ...]] = []
+        self._features: MapFeatures = {}
+        self._maps: Maps = {}
+        # What has been read of the frames before _read_stop.
+        self._batch, self._gaps, self._read_stop = decode_batch([]), list[HistoryGap](), 0
+
+    @property
+    def is_finished(self) -> bool:
+        return self.next_frame >= self.period.stop
+
+    def update_sector(self, sector: SectorTopology, revision: int, features: MapFeatures) -> None:
+        """Record the intersections' names and positions, and use features from now on."""
+        if features is not self._features or sector != self.sector:
+            self._features, self._maps = (
+                features,
+                {
+                    item.id: build_intersection_map(
+                        features[item.id], item.latitude, item.longitude
+                    )
+                    for item in sector.intersections
+                    if item.id in features
+                },
+            )
+        self.sector, url = sector, sector.replicas[0].url
+        rows: list[tuple[object, ...]] = [
+            (item.id, item.name, item.latitude, item.longitude, url)
+            for item in sector.intersections
+        ]
+        if rows != self._intersection_rows:
+            records = [(key, revision, *others) for key, *others in rows]
+            table = pa.Table.from_struct_array(
+                pa.array(records, pa.struct(SCHEMAS["intersections"]))
+            )
+            self._store.create_table(get_intersections_path(sector.id, revision), table)
+            self._intersection_rows = rows
+
+    def resume_archive(self, first_frame: int) -> None:
+        """Continue after the sector's last unit or, without one, with the minute of first_frame."""
+        if unit := _find_last_unit(self._store, self.sector.id):
+            first_frame = unit.stop_frame
+            self._compact_units(first_frame)
+        first_frame = max(first_frame, self.period.start)
+        self.next_frame = first_frame - first_frame % MINUTE_FRAMES
+
+    def get_missing_frames(self) -> range:
+        """Skip what another process has archived. Return the frames that the next minute lacks."""
+        if not self._store.has_file(MANIFEST_PATH):
+            raise StoreError(f"{self._store.describe_path(MANIFEST_PATH)} has disappeared")
+        while not self.is_finished:
+            minute = Unit(self.next_frame, MINUTE_FRAMES, self.sector.id)
+            units = minute, minute.get_parent(QUARTER_FRAMES)
+            if not (unit := next((item for item in units if is_complete(self._store, item)), None)):
+                break
+            self._advance_to(unit.stop_frame)
+        stop_frame = min(self.next_frame + MINUTE_FRAMES + LOOKAHEAD_FRAMES, self.period.stop)
+        return range(max(self._read_stop, self.next_frame - LOOKBACK_FRAMES), stop_frame)
+
+    def write_minute(self, missing_frames: range, events: Sequence[HistoryEvent]) -> None:
+        """Archive the next minute, or a quarter hour of a gap. events cover missing_frames."""
+        first_frame = self.next_frame - LOOKBACK_FRAMES
+        outcomes = [event for event in events if not isinstance(event, HistoryGap)]
+        gaps = [event for event in [*self._gaps, *events] if isinstance(event, HistoryGap)]
+        batch = drop_early_frames(self._batch, first_frame)
+        batch = concatenate_batches([batch, decode_batch(outcomes, has_tokens=False)])
+        unit = Unit(self.next_frame, MINUTE_FRAMES, self.sector.id)
+        quarter = unit.get_parent(QUARTER_FRAMES)
+        if quarter.first_frame == unit.first_frame and any(
+            gap.first_frame <= quarter.first_frame and gap.stop_frame >= quarter.stop_frame
+            for gap in gaps
+        ):
+            unit = quarter
+        frames = range(
+            max(unit.first_frame, self.period.start), min(unit.stop_frame, self.period.stop)
+        )
+        tracks = build_tracks(batch)
+        trajectories = build_trajectories(tracks)
+        intersections = [item.id for item in self.sector.intersections]
+        tables = {
+            "passages": build_passage_table(trajectories, self._maps, frames),
+            "conflicts": build_conflict_table(batch, trajectories, self._maps, frames),
+            "coverage": build_coverage_table(batch, gaps, intersections, frames),
+        }
+        if unit == quarter:
+            write_quarter(self._store, unit, tables)
+        else:
+            if len(table := build_track_table(tracks, frames)):
+                self._store.create_table(unit.get_path("tracks"), table, **TRACK_FILE_OPTIONS)
+            write_unit(self._store, unit, tables)
+        for gap in gaps:
+            overlap = range(max(gap.first_frame, frames.start), min(gap.stop_frame, frames.stop))
+            self.gap_frame_counts[gap.reason] += len(overlap)
+        self._batch = drop_early_frames(batch, unit.stop_frame - LOOKBACK_FRAMES)
+        self._gaps = [gap for gap in gaps if gap.stop_frame > unit.stop_frame]
+        self._read_stop = max([missing_frames.stop, *(gap.stop_frame for gap in gaps)])
+        self._advance_to(unit.stop_frame)
+
+    def _advance_to(self, frame: int) -> None:
+        if frame >= self.period.stop:
+            self._compact_units(frame + -frame % QUARTER_FRAMES)
+        elif frame % QUARTER_FRAMES == 0:
+            self._compact_units(frame)
+        self.next_frame = frame
+
+    def _compact_units(self, stop_frame: int) -> None:
+        # A full store must free its old tracks before it can take anything new.
+        delete_old_tracks(self._store, self.sector.id, stop_frame - self._retention_frames)
+        self.failed_compaction_count = compact_sector(self._store, self.sector.id, stop_frame)

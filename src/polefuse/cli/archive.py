@@ -1,0 +1,73 @@
+"""polefuse archive"""
+
+import logging
+import os
+import re
+from pathlib import Path
+from typing import Annotated, Final
+
+import typer
+from prometheus_client import CollectorRegistry, start_http_server
+
+from polefuse.archive.follower import Shard, SiteFollower
+from polefuse.archive.store import Store
+from polefuse.archive.writer import DEFAULT_TRACK_RETENTION_DAYS
+from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption, run_with_client
+from polefuse.cli.server_addresses import parse_address
+from polefuse.client import Client
+from polefuse.errors import InputError
+from polefuse.logs import configure_logging
+
+_DEFAULT_METRICS_PORT: Final = 7391
+_NICENESS: Final = 10
+
+
+def _parse_shard(text: str) -> Shard:
+    match = re.fullmatch(r"([0-9]{1,9})/([1-9][0-9]{0,8})", text)
+    if not match or int(match[1]) > int(match[2]):
+        raise InputError(f"--shard: expected I/N with I from 1 to N, such as 2/4, got {text!r}")
+    return Shard(int(match[1]) % int(match[2]), int(match[2]))
+
+
+def run_command(
+    location: Annotated[
+        str, typer.Option("--output", metavar="ARCHIVE", help="Directory or s3://BUCKET/PREFIX.")
+    ] = "archive",
+    shard: Annotated[
+        str, typer.Option(metavar="I/N", help="Archive the sectors whose ID is I modulo N.")
+    ] = "1/1",
+    track_retention_days: Annotated[
+        float, typer.Option(help="Delete older tracks. The other tables are kept for good.")
+    ] = DEFAULT_TRACK_RETENTION_DAYS,
+    listen: Annotated[
+        str | None, typer.Option(metavar="HOST[:PORT]", help="Serve /metrics, without a token.")
+    ] = None,
+    site_directory: SiteOption = Path(),
+    urls: UrlsOption = None,
+    token_file: TokenFileOption = None,
+) -> None:
+    """Follow the site, and keep its tracks, counts, conflicts and coverage as Parquet files.
+
+    It continues where the archive ends. It can be killed at any time, and run twice at once.
+    """
+    if not 0 < track_retention_days <= 36500:
+        raise InputError(
+            f"--track-retention-days must be above 0 and at most 36500, got {track_retention_days}"
+        )
+    store, sectors = Store(location), _parse_shard(shard)
+    registry = CollectorRegistry()
+    if listen:
+        host, port = parse_address(listen, "--listen", _DEFAULT_METRICS_PORT)
+        try:
+            start_http_server(port, host, registry)
+        except OSError as error:
+            raise InputError(f"--listen {listen}: {error.strerror}") from None
+    configure_logging(logging.StreamHandler())
+    os.nice(_NICENESS)  # The host may also run a node.
+
+    async def follow_site(client: Client) -> None:
+        follower = SiteFollower(client, store, sectors, track_retention_days)
+        registry.register(follower)
+        await follower.follow_site()
+
+    run_with_client(site_directory, urls, token_file, follow_site)

@@ -1,0 +1,1 @@
+"""Turning counts and near misses, found afterwards in the saved results."""

@@ -1,0 +1,189 @@
+"""Finds each vehicle's passage through an intersection, and each crossing of a crosswalk.
+
+A passage depends only on the seconds around it, so overlapping periods agree on its frame.
+"""
+
+import math
+from typing import Any, Final
+
+import numpy as np
+
+from polefuse.constants import PEDESTRIAN
+from polefuse.jit import internal_kernel, kernel
+from polefuse.results.row_types import Rows
+from polefuse.studies.trajectories import Trajectories
+
+# The directions are those of travel, and x_m and y_m give the point of entry.
+VEHICLE_PASSAGE: Final = np.dtype(
+    [("road_user", "i8"), ("frame", "i8")]
+    + [(name, "f8") for name in ("entry_rad", "exit_rad", "x_m", "y_m")]
+)
+CROSSING: Final = np.dtype([("road_user", "i8"), ("frame", "i8"), ("line", "i8")])
+# The middle of a crosswalk: a segment through (x_m, y_m), in the direction of the road.
+COUNTING_LINE: Final = np.dtype(
+    [("intersection", "i8")]
+    + [(name, "f8") for name in ("x_m", "y_m", "direction_rad", "half_length_m")]
+)
+# A passage has its frame at most this long before the sample that completes it.
+MAX_COMPLETION_FRAMES: Final = 60
+_INNER_RADIUS_M: Final = 20.0
+_OUTER_RADIUS_M: Final = 26.0
+# A trajectory that starts or ends inside _OUTER_RADIUS_M must show this much of the passage.
+_MIN_APPROACH_M, _MIN_DEPARTURE_M, _CENTRE_RADIUS_M = 2.0, 6.0, 7.0
+_MIN_TRAVEL_M: Final = 12.0
+_DIRECTION_FRAMES: Final = 5
+_MIN_DIRECTION_SPEED_M_S: Final = 1.0
+_DUPLICATE_FRAMES: Final = 30
+# A pedestrian has crossed once they have been this far from the line on both sides.
+_CROSSING_DISTANCE_M: Final = 2.5
+
+
+@internal_kernel
+def _get_radius(sample: Any) -> float:
+    return math.sqrt(sample["x_m"] ** 2 + sample["y_m"] ** 2)
+
+
+@internal_kernel
+def _estimate_direction(samples: Rows, index: int) -> float:
+    vx = vy = 0.0
+    nearby = samples[max(index - _DIRECTION_FRAMES, 0) : index + _DIRECTION_FRAMES + 1]
+    for sample in nearby:
+        vx, vy = vx + sample["vx_m_s"], vy + sample["vy_m_s"]
+    if math.hypot(vx, vy) < _MIN_DIRECTION_SPEED_M_S * len(nearby):
+        return math.atan2(samples[index]["sine"], samples[index]["cosine"])
+    return math.atan2(vy, vx)
+
+
+@internal_kernel
+def _find_closest_sample(samples: Rows, start: int, last: int) -> int:
+    closest = start
+    for index in range(start, last + 1):
+        if _get_radius(samples[index]) < _get_radius(samples[closest]):
+            closest = index
+    return closest
+
+
+@internal_kernel
+def _is_passage(samples: Rows, entry: int, last: int) -> bool:
+    closest = samples[_find_closest_sample(samples, entry, last)]
+    radius_m, travel_m = _get_radius(closest), 0.0
+    for end in (samples[entry], samples[last]):
+        travel_m += math.hypot(end["x_m"] - closest["x_m"], end["y_m"] - closest["y_m"])
+    has_approach = _get_radius(samples[entry]) > radius_m + _MIN_APPROACH_M
+    return (
+        (has_approach or radius_m < _CENTRE_RADIUS_M)
+        and _get_radius(samples[last]) > radius_m + _MIN_DEPARTURE_M
+        and travel_m > _MIN_TRAVEL_M
+    )
+
+
+@internal_kernel
+def _is_second_box(trajectories: Trajectories, index: int, other_index: int, frame: int) -> bool:
+    """Return whether, around frame, road user index mostly lies on the longer-lived other_index."""
+    user, other = trajectories.road_users[index], trajectories.road_users[other_index]
+    if (user["frame_count"], index) >= (other["frame_count"], other_index):
+        return False
+    first = max(user["first_frame"], other["first_frame"], frame - _DUPLICATE_FRAMES)
+    stop = min(user["first_frame"] + user["frame_count"], frame + _DUPLICATE_FRAMES)
+    stop, overlap_count = min(stop, other["first_frame"] + other["frame_count"]), 0
+    for current in range(first, stop):
+        sample = trajectories.samples[user["start"] + current - user["first_frame"]]
+        box = trajectories.samples[other["start"] + current - other["first_frame"]]
+        x_m, y_m = sample["x_m"] - box["x_m"], sample["y_m"] - box["y_m"]
+        cosine, sine = box["cosine"], box["sine"]
+        overlap_count += (
+            abs(x_m * cosine + y_m * sine) < (user["length_m"] + other["length_m"]) / 2.5
+            and abs(y_m * cosine - x_m * sine) < (user["width_m"] + other["width_m"]) / 2.5
+        )
+    return bool(2 * overlap_count > max(stop - first, 0))
+
+
+@kernel
+def find_vehicle_passages(trajectories: Trajectories) -> Rows:
+    """Return the passages of vehicles and cyclists, each at its closest approach to the centre."""
+    users, found = trajectories.road_users, []
+    for user_index, user in enumerate(users):
+        if user["class_index"] == PEDESTRIAN:
+            continue
+        samples = trajectories.samples[user["start"] : user["start"] + user["frame_count"]]
+        entry, is_inside = 0, False
+        for index in range(len(samples)):
+            radius_m = _get_radius(samples[index])
+            is_inside |= radius_m < _INNER_RADIUS_M
+            if radius_m > _OUTER_RADIUS_M or index == len(samples) - 1:
+                if is_inside and _is_passage(samples, entry, index):
+                    found.append((user_index, entry, index))
+                entry, is_inside = index, False
+    passages = np.empty(len(found), VEHICLE_PASSAGE)
+    for index, (user_index, entry, last) in enumerate(found):
+        user, passage = users[user_index], passages[index]
+        samples = trajectories.samples[user["start"] : user["start"] + user["frame_count"]]
+        closest = _find_closest_sample(samples, max(entry, last - MAX_COMPLETION_FRAMES), last)
+        passage["road_user"], passage["frame"] = user_index, user["first_frame"] + closest
+        passage["entry_rad"] = _estimate_direction(samples, entry)
+        passage["exit_rad"] = _estimate_direction(samples, last)
+        passage["x_m"], passage["y_m"] = samples[entry]["x_m"], samples[entry]["y_m"]
+    count, start = 0, 0
+    unique = np.empty_like(passages)
+    for index, passage in enumerate(passages):
+        intersection, is_duplicate = users[passage["road_user"]]["intersection"], False
+        start = (
+            start if users[passages[start]["road_user"]]["intersection"] == intersection else index
+        )
+        for other in passages[start:]:
+            if users[other["road_user"]]["intersection"] != intersection:
+                break
+            if abs(other["frame"] - passage["frame"]) < _DUPLICATE_FRAMES:
+                is_duplicate |= _is_second_box(
+                    trajectories, passage["road_user"], other["road_user"], passage["frame"]
+                )
+        unique[count] = passage
+        count += not is_duplicate
+    return unique[:count]
+
+
+@kernel
+def find_crossings(trajectories: Trajectories, lines: Rows) -> Rows:
+    """Return the pedestrians' crossings of lines, which are sorted by intersection."""
+    found, keys = [], lines["intersection"].copy()
+    for user_index, user in enumerate(trajectories.road_users):
+        if user["class_index"] != PEDESTRIAN:
+            continue
+        samples = trajectories.samples[user["start"] : user["start"] + user["frame_count"]]
+        for line_index in range(np.searchsorted(keys, user["intersection"]), len(lines)):
+            line = lines[line_index]
+            if line["intersection"] != user["intersection"]:
+                break
+            cosine, sine = math.cos(line["direction_rad"]), math.sin(line["direction_rad"])
+            side, previous_m, crossing, is_on_line = 0.0, 0.0, 0, False
+            for index in range(len(samples)):
+                x_m, y_m = samples[index]["x_m"] - line["x_m"], samples[index]["y_m"] - line["y_m"]
+                across_m = y_m * cosine - x_m * sine
+                if (across_m < 0) != (previous_m < 0):
+                    crossing, is_on_line = (
+                        index,
+                        abs(x_m * cosine + y_m * sine) < line["half_length_m"],
+                    )
+                if abs(previous_m := across_m) > _CROSSING_DISTANCE_M:
+                    if side * across_m < 0 and is_on_line:
+                        frame = user["first_frame"] + max(crossing, index - MAX_COMPLETION_FRAMES)
+                        found.append((user_index, frame, line_index))
+                    side = across_m
+    crossings = np.empty(len(found), CROSSING)
+    for index, item in enumerate(found):
+        crossings[index]["road_user"], crossings[index]["frame"], crossings[index]["line"] = item
+    return crossings
+
+
+@kernel
+def estimate_grid_angles(trajectories: Trajectories, intersections: Rows) -> Rows:
+    """Return by how much the streets of each of the sorted intersections are turned, in radians."""
+    sums = np.zeros(len(intersections), np.complex128)
+    for user in trajectories.road_users:
+        row = np.searchsorted(intersections, user["intersection"])
+        for sample in trajectories.samples[user["start"] : user["start"] + user["frame_count"] : 5]:
+            velocity = complex(sample["vx_m_s"], sample["vy_m_s"])
+            square = sample["vx_m_s"] ** 2 + sample["vy_m_s"] ** 2
+            if square > _MIN_DIRECTION_SPEED_M_S**2 and _get_radius(sample) > _INNER_RADIUS_M:
+                sums[row] += (velocity * velocity) * (velocity * velocity) / square**2
+    return np.angle(sums) / 4

@@ -1,0 +1,186 @@
+"""`polefuse counts` and `polefuse conflicts` on an archive with days, quarter hours and minutes."""
+
+import shutil
+from collections import Counter
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
+
+import msgspec
+import pytest
+
+from polefuse.archive.periods import BinSize, divide_period, parse_time
+from polefuse.errors import InputError
+from tests.support.archive.scenes import LEFT, MIDNIGHT, NORTH_CROSSING, SECTOR, Archive, Scene
+from tests.support.commands import run_command
+
+PERIOD = range(MIDNIGHT - 2 * 9000, MIDNIGHT + 9000 + 1200)
+LEFT_FRAMES = range(PERIOD.start + 300, PERIOD.stop - 100, 700)  # of the closest approach
+NAMES = ('=HYPERLINK("x"), Elm', "1")
+LOS_ANGELES = ZoneInfo("America/Los_Angeles")
+
+
+@pytest.fixture(scope="module")
+def archive(tmp_path_factory):
+    """Intersection 1 is blind in the first quarter hour, and partly so in the second."""
+    scene, archive = Scene(), Archive(str(tmp_path_factory.mktemp("archive")))
+    for frame in LEFT_FRAMES:
+        scene.add_user(frame - 39, LEFT)
+    scene.abstains |= {(frame, 1) for frame in PERIOD[:9000]}
+    scene.rectangles |= {(frame, 1): [(-42, -42, 6, 42, 2)] for frame in PERIOD[9000:13500]}
+    scene.rectangles |= {(frame, 1): [(-42, -42, -20, 42, 3)] for frame in PERIOD[13500:14000]}
+    scene.add_user(MIDNIGHT + 100, NORTH_CROSSING, "pedestrian", intersection=1)
+    for offset, speed_m_s, intersection in ((-3000, 9, 1), (550, 6, 0), (1250, 7, 0), (9500, 8, 0)):
+        scene.add_step_out(MIDNIGHT + offset, speed_m_s, intersection)
+    items = (
+        msgspec.structs.replace(item, name=name)
+        for item, name in zip(SECTOR.intersections, NAMES, strict=True)
+    )
+    archive.write_period(
+        scene.list_outcomes,
+        PERIOD,
+        sector=msgspec.structs.replace(SECTOR, intersections=tuple(items)),
+    )
+    return archive
+
+
+def format_frame(frame):
+    return datetime.fromtimestamp(frame / 10, UTC).isoformat()
+
+
+@pytest.mark.parametrize("size", BinSize)
+@pytest.mark.parametrize(
+    "offsets", [(-(10**6), 10**6), (-9000, 9000), (-12345, 4321), (-8000, -7000), (9100, 9900)]
+)
+def test_any_period_and_bin_has_exactly_its_passages(archive, offsets, size):
+    period = range(MIDNIGHT + offsets[0], MIDNIGHT + offsets[1])
+    options = (
+        f"--from={format_frame(period.start)}",
+        f"--to={format_frame(period.stop)}",
+        f"--bin={size}",
+    )
+    rows = archive.run_query("counts", *options, "--movement=left", "--intersection=id:0")
+    length = {"15min": 9000, "hour": 36000, "day": 864000}.get(size)
+    starts = (
+        frame - frame % length if length else period.start // 10 * 10
+        for frame in LEFT_FRAMES
+        if frame in period
+    )
+    assert {
+        row["bin_start"]: int(row["volume"]) for row in rows if row["volume"] not in ("", "0")
+    } == Counter(map(format_frame, starts))
+
+
+def test_unobserved_bin_is_empty_and_an_observed_one_is_zero(archive):
+    rows = archive.run_query("counts", "--intersection=id:1", "--sum-over=leg,class")
+    assert list(rows[0])[:7] == [
+        "bin_start",
+        "intersection",
+        "leg",
+        "movement",
+        "class",
+        "volume",
+        "observed_share",
+    ]
+
+    def list_values(movement):
+        return [
+            (row["volume"], row["observed_share"]) for row in rows if row["movement"] == movement
+        ]
+
+    assert list_values("through") == [("", "0"), ("1", "1"), ("0", "1"), ("0", "0.1333")]
+    assert list_values("crosswalk") == [("", "0"), ("1", "0.5"), ("1", "1"), ("0", "0.1333")]
+
+
+def test_intersection_without_any_count_still_has_rows(archive):
+    rows = archive.run_query("counts", f"--to={PERIOD[9000]}", "--intersection=id:1")
+    assert [(row["leg"], row["volume"], row["observed_share"]) for row in rows] == [
+        ("all", "", "0")
+    ]
+
+
+def test_conflicts_are_listed_worst_first_in_local_time(archive):
+    rows = archive.run_query("conflicts", "--time-zone=America/Los_Angeles")
+    assert [round(float(row["max_speed_m_s"])) for row in rows] == [9, 8, 7, 6]
+    assert rows[0]["time"].startswith("2024-10-03T16:55:01.") and rows[0]["time"].endswith("-07:00")
+    assert rows[0]["url"] == f"http://127.0.0.1:1/#intersection=1&frame={rows[0]['frame']}"
+    assert rows[1]["intersection_name"] == "'" + NAMES[0]
+    assert (
+        archive.run_query("conflicts", "--time-zone=America/Los_Angeles", "--limit=2") == rows[:2]
+    )
+    assert len(archive.run_query("conflicts", f"--min-severity={rows[2]['severity']}")) == 3
+    assert (
+        len(archive.run_query("conflicts", "--from=2024-10-04T00:01", "--to=2024-10-04T00:15")) == 1
+    )
+    assert archive.run_query("conflicts", "--kind=rear_end,head_on") == []
+
+
+def test_intersections_are_ranked_per_observed_hour(archive):
+    def list_ranks(*options):
+        return [
+            (row["intersection"], row["conflicts"], row["conflicts_per_hour"][:4])
+            for row in archive.run_query("conflicts", *options)
+        ]
+
+    assert list_ranks("--rank=rate") == [("0", "3", "3.82"), ("1", "1", "1.87")]
+    assert list_ranks("--rank=severity", "--kind=pedestrian") == [
+        ("1", "1", "2.44"),
+        ("0", "3", "3.82"),
+    ]
+    assert list_ranks("--rank=rate", f"--to={PERIOD[9000]}") == [("0", "0", "0.0"), ("1", "", "")]
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (
+            ["--from=2024-10-05"],
+            "lacks that period; it covers 2024-10-03T23:30:00+00:00 to 2024-10-04T00:17",
+        ),
+        (["--from=2024-10-03T01:00", "--to=2024-10-03T02:00"], "lacks that period"),
+        (["--from=2024-10-04", "--to=2024-10-04"], "does not end after its start"),
+        (["--from=1980-01-01"], "longer than 3660 days"),
+        (["--from=10/04/2024"], "is not a time such as"),
+        (["--time-zone=Pacific"], "unknown time zone 'Pacific'"),
+        (["--intersection=Oak"], "has no intersection 'Oak'"),
+        (["--output=/nonexistent/a.csv"], "cannot write /nonexistent/a.csv: No such file"),
+    ],
+)
+def test_bad_option_is_explained(archive, options, message):
+    for command in ("counts", "conflicts"):
+        assert message in archive.get_error(command, "--time-zone=UTC", *options)
+
+
+@pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
+def test_damaged_file_is_named_and_the_output_is_unchanged(archive, tmp_path, damage):
+    copy = Archive(str(shutil.copytree(archive.location, tmp_path / "a")))
+    (path,) = (tmp_path / "a/days/conflicts").rglob("*.parquet")
+    content = bytearray(path.read_bytes())
+    content[30] ^= 1
+    path.write_bytes(content[: 100 if damage == "truncate" else None])
+    if damage == "delete":
+        path.unlink()
+    (output := tmp_path / "a.csv").write_text("earlier")
+    assert str(path) in copy.get_error("conflicts", f"--output={output}")
+    assert output.read_text() == "earlier"
+    shutil.rmtree(tmp_path / "a/days")
+    assert copy.run_query("conflicts") == archive.run_query("conflicts")
+
+
+def test_directory_that_is_no_archive_is_refused(tmp_path):
+    assert "is not an archive" in run_command("counts", str(tmp_path / "missing")).stderr
+
+
+def test_days_and_hours_follow_daylight_saving():
+    for date, hour_count in (("2026-03-08", 23), ("2026-11-01", 25)):
+        first_frame = parse_time(date, LOS_ANGELES)
+        edges = divide_period(range(first_frame + 5, first_frame + 6), BinSize.DAY, LOS_ANGELES)
+        assert edges.tolist() == [first_frame, first_frame + hour_count * 36000]
+        assert len(divide_period(range(*edges), BinSize.HOUR, LOS_ANGELES)) == hour_count + 1
+    assert (
+        divide_period(range(MIDNIGHT, MIDNIGHT + 1), BinSize.HOUR, ZoneInfo("Asia/Kathmandu"))[0]
+        == MIDNIGHT - 27000
+    )
+    with pytest.raises(InputError, match="does not exist in America/Los_Angeles"):
+        parse_time("2026-03-08T02:30", LOS_ANGELES)
+    with pytest.raises(InputError, match=r"occurs twice .* 2026-11-01T01:30:00-07:00 or .*-08:00"):
+        parse_time("2026-11-01 01:30", LOS_ANGELES)

@@ -1,0 +1,208 @@
+"""Whatever interrupts or repeats the writer, the archive ends with the same files."""
+
+import errno
+import itertools
+import shutil
+from functools import partial
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from polefuse.archive.layout import DAY_FRAMES, QUARTER_FRAMES, create_archive
+from polefuse.archive.store import Store, StoreError
+from polefuse.client.connection import HistoryGap
+from polefuse.errors import InputError
+from tests.support.archive.scenes import (
+    MIDNIGHT,
+    THROUGH,
+    Archive,
+    Scene,
+    build_busy_scene,
+    read_files,
+)
+
+# It includes the end of a quarter hour and of a day.
+PERIOD = range(MIDNIGHT - 1200, MIDNIGHT + 600)
+
+
+class KilledError(BaseException):
+    pass
+
+
+class InterruptedStore(Store):
+    def __init__(self, location, step_count, interrupt):
+        super().__init__(location)
+        self._steps, self._interrupt = itertools.count(-step_count), interrupt
+
+    def create_file(self, path, content):
+        if not next(self._steps):
+            self._interrupt()
+        super().create_file(path, content)
+
+    def delete_file(self, path):
+        if not next(self._steps):
+            self._interrupt()
+        super().delete_file(path)
+
+
+@pytest.fixture(scope="module")
+def read_events():
+    outcomes = dict(
+        build_busy_scene(PERIOD.start, 3).list_outcomes(
+            range(PERIOD.start - 300, PERIOD.stop + 100)
+        )
+    )
+    return lambda frames: [(frame, outcomes[frame]) for frame in frames]
+
+
+@pytest.fixture
+def expected_files(tmp_path, read_events):
+    Archive(str(tmp_path / "expected")).write_period(read_events, PERIOD)
+    return read_files(tmp_path / "expected")
+
+
+def test_kill_before_any_step_loses_and_duplicates_nothing(tmp_path, read_events, expected_files):
+    def kill_process():
+        raise KilledError
+
+    for step_count in itertools.count():
+        archive = Archive(str(tmp_path / str(step_count)))
+        try:
+            archive.write_period(
+                read_events,
+                PERIOD,
+                store=InterruptedStore(archive.location, step_count, kill_process),
+            )
+            break
+        except KilledError:
+            archive.write_period(read_events, PERIOD)
+        assert read_files(Path(archive.location)) == expected_files
+    assert step_count > 25
+
+
+def test_archiver_that_is_overtaken_at_any_step_changes_nothing(
+    tmp_path, read_events, expected_files
+):
+    for step_count in range(28):
+        archive = Archive(str(tmp_path / str(step_count)))
+        store = InterruptedStore(
+            archive.location, step_count, partial(archive.write_period, read_events, PERIOD)
+        )
+        archive.write_period(read_events, PERIOD, store=store)
+        assert read_files(Path(archive.location)) == expected_files
+
+
+def test_full_disk_is_named_and_the_same_writer_continues(
+    tmp_path, read_events, expected_files, monkeypatch
+):
+    def write_half(path, content):
+        with path.open("wb") as file:
+            file.write(content[: len(content) // 2])
+        raise OSError(errno.ENOSPC, "full")
+
+    writer = Archive(str(tmp_path / "a")).open_writer(PERIOD.start)
+    while writer.next_frame < PERIOD.stop:
+        frames = writer.get_missing_frames()
+        with monkeypatch.context() as patch:
+            patch.setattr(Path, "write_bytes", write_half)
+            with pytest.raises(
+                StoreError, match=r"cannot write .*parquet: No space left on device"
+            ):
+                writer.write_minute(frames, read_events(frames))
+        writer.write_minute(frames, read_events(frames))
+    assert read_files(tmp_path / "a") == expected_files
+    assert list((tmp_path / "a/.staging").iterdir()) == []
+
+
+def test_duckdb_reads_each_table_as_it_is(tmp_path, expected_files):
+    def query(text, table):
+        return duckdb.sql(text.format(f"'{tmp_path}/expected/{table}/*/*/*.parquet'")).fetchall()
+
+    scene = build_busy_scene(PERIOD.start, 3)
+    count = sum(len(rows) for (frame, _), rows in scene.objects.items() if frame in PERIOD)
+    assert query("SELECT count(*), count(DISTINCT (id, frame)) FROM {}", "tracks") == [
+        (count, count)
+    ]
+    assert query(
+        "SELECT date::VARCHAR, sector, sum(volume) FROM {} WHERE movement = 'left' GROUP BY ALL",
+        "counts",
+    ) == [("2024-10-03", 0, 7)]
+    assert query("SELECT intersection, kind FROM {}", "conflicts") == [(1, "pedestrian")]
+    assert query("SELECT sum(epoch(stop_time - start_time)) FROM {}", "coverage") == [(240,)]
+
+
+def test_gaps_are_recorded_and_a_long_one_takes_few_files(tmp_path):
+    scene, expired = Scene(), range(MIDNIGHT + 600, MIDNIGHT + 4 * QUARTER_FRAMES + 70)
+
+    def read_events(frames):
+        if frames and frames.start in expired:
+            return [
+                HistoryGap("expired", frames.start, expired.stop),
+                *scene.list_outcomes(range(expired.stop, frames.stop)),
+            ]
+        return scene.list_outcomes(frames)
+
+    archive = Archive(str(tmp_path))
+    archive.write_period(scene.list_outcomes, range(MIDNIGHT, expired.start))
+    expired = range(MIDNIGHT, expired.stop)  # The restart finds even its lookback expired.
+    writer = archive.write_period(read_events, range(0, expired.stop))
+    rows = [
+        row
+        for table in ("coverage", "minutes/coverage")
+        for row in archive.read_rows(table)
+        if row["intersection"] == 1
+    ]
+    periods = [
+        (row["state"], (row["stop_time"] - row["start_time"]).total_seconds()) for row in rows
+    ]
+    assert periods == [
+        ("result", 60),
+        ("expired", 840),
+        *[("expired", 900)] * 3,
+        ("expired", 7),
+        ("result", 53),
+    ]
+    assert writer.gap_frame_counts == {"expired": len(expired) - 600}
+
+
+def test_only_tracks_are_deleted_after_their_retention(tmp_path):
+    scene, archive = Scene(), Archive(str(tmp_path))
+    scene.add_user(MIDNIGHT - 300, THROUGH)
+    scene.add_user(MIDNIGHT + 300, THROUGH)
+    archive.write_period(scene.list_outcomes, range(MIDNIGHT - 600, MIDNIGHT + 600))
+    for days, expected in ((600 / DAY_FRAMES + 1e-5, 2), (600 / DAY_FRAMES, 1)):
+        archive.open_writer(0, track_retention_days=days)
+        assert len(list((tmp_path / "tracks").iterdir())) == expected
+    assert sum(int(row["volume"] or 0) for row in archive.run_query("counts")) == 2
+
+
+def test_damaged_minute_is_kept_and_does_not_stop_the_archiver(
+    tmp_path, read_events, expected_files
+):
+    archive = Archive(str(tmp_path / "a"))
+    archive.write_period(read_events, range(PERIOD.start, PERIOD.start + 600))
+    (path,) = (tmp_path / "a/minutes/passages").rglob("*.parquet")
+    content = path.read_bytes()
+    path.write_bytes(content[:-9])
+    assert archive.write_period(read_events, PERIOD).failed_compaction_count == 1
+    assert f"{path} is damaged" in archive.get_error("counts")
+    assert archive.run_query("counts", f"--from={MIDNIGHT}")
+    path.write_bytes(content)
+    archive.open_writer(0)
+    assert read_files(tmp_path / "a") == expected_files
+
+
+def test_archive_of_another_site_or_format_is_refused(tmp_path):
+    create_archive(Store(str(tmp_path)), "Bolinas", 1)
+    with pytest.raises(InputError, match="is the archive of another site, 'Bolinas'"):
+        create_archive(Store(str(tmp_path)), "Bolinas", 2)
+    (tmp_path / "archive.json").write_text('{"format_version": 2}')
+    assert "has archive format 2" in Archive(str(tmp_path)).get_error("counts")
+
+
+def test_writer_waits_while_its_volume_is_not_mounted(tmp_path):
+    writer = Archive(str(tmp_path / "a")).open_writer(MIDNIGHT)
+    shutil.rmtree(tmp_path / "a")
+    with pytest.raises(StoreError, match="has disappeared"):
+        writer.get_missing_frames()
