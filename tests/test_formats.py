@@ -14,6 +14,7 @@ import pytest
 import safetensors.numpy
 from msgspec import inspect
 
+from polefuse.archive import layout
 from polefuse.codec import bundle
 from polefuse.config.configuration import Configuration
 from polefuse.config.pole_file import PoleFile
@@ -107,6 +108,20 @@ def sample_bundle():
     return [sorted(manifest), sorted((name, item.dtype.str, item.ndim) for name, item in tensors)]
 
 
+def sample_archive():
+    tables = {600: ["tracks"]}
+    paths = [
+        layout.Unit(864_000, frame_count, 3).get_path(table)
+        for frame_count, names in layout.UNIT_TABLES.items()
+        for table in [*names, *tables.get(frame_count, ())]
+    ]
+    columns = {
+        name: [(item.name, str(item.type)) for item in schema]
+        for name, schema in layout.SCHEMAS.items()
+    }
+    return [paths, columns, describe_types(layout.Manifest)]
+
+
 def sample_outcome():
     return pack_outcome(build_outcome(intersection_count=2))
 
@@ -136,6 +151,7 @@ FORMATS = {
     f"map {documents.FORMAT_VERSION}": lambda: describe_types(
         documents.SectorMap, documents.Feature, *PROPERTY_TYPES.values()
     ),
+    f"archive {layout.FORMAT_VERSION}": sample_archive,
     "pole file 1": lambda: describe_types(PoleFile),
     ROW_STREAM_TYPE: sample_row_stream,
 }

@@ -101,7 +101,7 @@ def test_intersection_without_any_count_still_has_rows(archive):
 def test_conflicts_are_listed_worst_first_in_local_time(archive):
     rows = archive.run_query("conflicts", "--time-zone=America/Los_Angeles")
     assert [round(float(row["max_speed_m_s"])) for row in rows] == [9, 8, 7, 6]
-    assert rows[0]["time"].startswith("2024-10-03T16:55:01.") and rows[0]["time"].endswith("-07:00")
+    assert rows[0]["time"].startswith("2024-10-03T16:55:02.") and rows[0]["time"].endswith("-07:00")
     assert rows[0]["url"] == f"http://127.0.0.1:1/#intersection=1&frame={rows[0]['frame']}"
     assert rows[1]["intersection_name"] == "'" + NAMES[0]
     assert (

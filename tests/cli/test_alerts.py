@@ -83,6 +83,9 @@ CONDITIONS = {
     ),
     "AdapterDown": (4, [{"up{job='polefuse-ntcip'}": "0x500"}]),
     "ZonesUnobserved": (4, [{"polefuse_controller_unobserved_zones{controller='c'}": "2x500"}]),
+    "ArchiverDown": (6, [{"up{job='polefuse-archive'}": "0x500"}]),
+    "ArchiveLagging": (16, [{"polefuse_archive_lag_seconds{}": "70+15x500"}]),
+    "ArchiveDamaged": (4, [{"polefuse_archive_damaged_units{}": "1x500"}]),
     "ControllerRefuses": (
         11,
         [{f"polefuse_controller_{name}{{}}": "1x500" for name in ("refusals", "writing")}],

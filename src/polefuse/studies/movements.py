@@ -52,12 +52,12 @@ def _name_turn(passage: Any) -> str:
 def _name_leg(passage: Any, plan: IntersectionMap) -> str:
     if approaches := plan.approaches:
         if (index := plan.find_approach_indices([passage["x_m"]], [passage["y_m"]])[0]) >= 0:
-            return approaches[index].name
+            return approaches[int(index)].name
         skews_rad = [
             abs(_measure_turn(item.heading_rad, passage["entry_rad"])) for item in approaches
         ]
         if min(skews_rad) < _MAX_APPROACH_SKEW_RAD:
-            return approaches[np.argmin(skews_rad)].name
+            return approaches[skews_rad.index(min(skews_rad))].name
     return _name_side(passage["entry_rad"] + math.pi)
 
 
