@@ -24,6 +24,11 @@ def list_possible_classes(item: DetectedObject) -> tuple[str, ...]:
     return (item.class_name, alternative) if alternative else (item.class_name,)
 
 
+def has_class(item: DetectedObject, classes: frozenset[str]) -> bool:
+    """Return whether one of the possible classes of item is in classes."""
+    return item.class_name in classes or item.alternative_class in classes
+
+
 def exclude_ignored(
     objects: list[DetectedObject], geometry: IntersectionMap
 ) -> list[DetectedObject]:

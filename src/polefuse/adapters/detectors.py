@@ -6,7 +6,7 @@ from typing import Final
 
 import shapely
 
-from polefuse.adapters.ambiguity import exclude_ignored, select_objects
+from polefuse.adapters.ambiguity import exclude_ignored, has_class, select_objects
 from polefuse.adapters.controller_file import ControllerSettings, Group, Zone, locate_detector
 from polefuse.adapters.site_clock import compute_age_s
 from polefuse.adapters.zones import (
@@ -75,6 +75,7 @@ class DetectorBank:
         self._held_calls = {
             call: start_s for call, start_s in self._held_calls.items() if call[0] in self._bits
         }
+        self._class_sets = {state.classes for state in self._states}
         self._min_valid_until_s = -math.inf
         self._area: UnobservedArea | None = None
         self._covered: set[int] = set()  # the indices of the zones that _area hides
@@ -90,11 +91,14 @@ class DetectorBank:
         unobserved = self._find_unobserved_zones(result, monotonic_s) | self._distant
         valid_until_s = monotonic_s + self._settings.fail_safe_s - compute_age_s(result, unix_s)
         objects = exclude_ignored(select_objects(result, self._settings.min_score), self._map)
-        footprints = list(map(build_footprint, objects))
+        footprints = {
+            classes: [build_footprint(item) for item in objects if has_class(item, classes)]
+            for classes in self._class_sets
+        }
         for index, state in enumerate(self._states):
             if is_observed := index not in unobserved:
                 state.valid_until_s = valid_until_s
-            state.add_footprints(footprints, is_observed, monotonic_s)
+            state.add_footprints(footprints[state.classes], is_observed, monotonic_s)
         self._min_valid_until_s = min(state.valid_until_s for state in self._states)
         bits = self._compute_bits(state.is_calling for state in self._states)
         for key, previous in self._bits.items():
@@ -129,6 +133,8 @@ class DetectorBank:
 
     def get_fail_safe_bits(self, monotonic_s: float) -> GroupBits:
         """Return the calls of list_fail_safe_zones."""
+        if monotonic_s < self._min_valid_until_s:
+            return dict.fromkeys(self._bits, 0)
         return self._compute_bits(monotonic_s >= state.valid_until_s for state in self._states)
 
     def get_group_bits(self, monotonic_s: float) -> GroupBits:

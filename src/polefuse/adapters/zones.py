@@ -8,7 +8,6 @@ from typing import Final, NamedTuple
 import numpy as np
 import shapely
 
-from polefuse.adapters.ambiguity import list_possible_classes
 from polefuse.maps.geometry import Approach, DetectorZone
 from polefuse.results.coverage import Rectangle
 from polefuse.results.schema import DetectedObject
@@ -23,7 +22,6 @@ _MIN_PULSE_S: Final = 0.07
 # An object that returns to a zone within this time causes no second pulse.
 _PULSE_MEMORY_S: Final = 10.0
 _MAX_PENDING_PULSE_COUNT: Final = 5
-_CORNERS: Final = np.array([1 + 1j, -1 + 1j, -1 - 1j, 1 - 1j]) / 2  # in lengths and widths
 
 
 class Footprint(NamedTuple):
@@ -46,8 +44,10 @@ def build_footprint(item: DetectedObject) -> Footprint:
 
 
 def _build_rectangle(item: DetectedObject) -> shapely.Polygon:
-    offsets = item.length_m * _CORNERS.real + 1j * item.width_m * _CORNERS.imag
-    corners = complex(item.x_m, item.y_m) + offsets * cmath.rect(1, item.heading_rad)
+    centre, axis = complex(item.x_m, item.y_m), cmath.rect(0.5, item.heading_rad)
+    along, across = item.length_m * axis, item.width_m * 1j * axis
+    front, rear = centre + along, centre - along
+    corners = np.array([front + across, rear + across, rear - across, front - across])
     return shapely.polygons(corners.view(np.float64).reshape(-1, 2))
 
 
@@ -98,7 +98,7 @@ class ZoneState:
     def add_footprints(
         self, footprints: Iterable[Footprint], is_observed: bool, now_s: float
     ) -> None:
-        """Update is_calling with one result. Unless is_observed, that may lack road users."""
+        """Update is_calling with the road users of classes. Unless is_observed, more may exist."""
         west_m, south_m, east_m, north_m = self._bounds_m
         occupants = (
             item
@@ -143,8 +143,7 @@ class ZoneState:
         """Cheap tests come first."""
         polygon = self.zone.polygon
         return (
-            not self.classes.isdisjoint(list_possible_classes(item))
-            and self._has_selected_velocity(item)
+            self._has_selected_velocity(item)
             and (
                 shapely.intersects_xy(polygon, item.x_m, item.y_m)
                 or polygon.intersects(_build_rectangle(item))

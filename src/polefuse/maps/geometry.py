@@ -2,6 +2,8 @@
 
 import cmath
 import dataclasses
+import functools
+import itertools
 import math
 import re
 from collections.abc import Iterable, Sequence
@@ -58,7 +60,7 @@ class Lane:
     permissive_phase: int | None
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(frozen=True, eq=False)
 class Approach:
     """The inbound lanes of one leg. heading_rad is the direction of travel at its end."""
 
@@ -70,12 +72,19 @@ class Approach:
     priority_strategy: int | None
     lanes: tuple[Lane, ...] = ()
 
+    @functools.cached_property
+    def _segments_m(self) -> list[tuple[complex, complex]]:
+        """The start of each segment of the stop line, and the offset to its end."""
+        points_m = [complex(*point) for point in shapely.get_coordinates(self.stop_line).tolist()]
+        return [(start, end - start) for start, end in itertools.pairwise(points_m) if start != end]
+
     def measure_distance_m(self, x_m: float, y_m: float) -> float:
         """Return the distance of a point before the stop line, which is negative beyond it."""
-        assert self.stop_line is not None
-        line = shapely.shortest_line(self.stop_line, shapely.points(x_m, y_m))
-        line_x_m, line_y_m = shapely.get_coordinates(line)[0].tolist()
-        offset_m = complex(line_x_m - x_m, line_y_m - y_m)
+        # For one point, a call of Shapely takes ten times as long.
+        point_m, offset_m = complex(x_m, y_m), complex(math.inf)
+        for start_m, span_m in self._segments_m:
+            share = min(max(((point_m - start_m) / span_m).real, 0), 1)
+            offset_m = min(offset_m, start_m + share * span_m - point_m, key=abs)
         return math.copysign(abs(offset_m), (offset_m / cmath.rect(1, self.heading_rad)).real)
 
 
@@ -234,7 +243,8 @@ def _compute_heading_rad(polygon: shapely.Geometry, line: _Shape | None) -> floa
     return cmath.phase(normal)
 
 
-def _name_side(direction_rad: float) -> str:
+def name_side(direction_rad: float) -> str:
+    """Return the nearest of the four compass directions."""
     return _SIDE_NAMES[round(direction_rad / (math.pi / 2)) % len(_SIDE_NAMES)]
 
 
@@ -254,7 +264,7 @@ def _build_approaches(shapes: dict[str, list[_Shape]]) -> tuple[Approach, ...]:
         heading_rad = _compute_heading_rad(shape.geometry, lines.get(index))
         approaches.append(
             Approach(
-                properties.name or _name_side(heading_rad + math.pi),
+                properties.name or name_side(heading_rad + math.pi),
                 shape.geometry,
                 heading_rad,
                 lines[index].geometry if index in lines else None,
@@ -285,7 +295,7 @@ def _build_approaches(shapes: dict[str, list[_Shape]]) -> tuple[Approach, ...]:
 
 def _build_crosswalk(shape: _Shape) -> Crosswalk:
     properties: CrosswalkProperties = shape.properties
-    name = properties.name or _name_side(cmath.phase(_get_centroid(shape.geometry)))
+    name = properties.name or name_side(cmath.phase(_get_centroid(shape.geometry)))
     return Crosswalk(name, shape.geometry, properties.phase)
 
 

@@ -170,7 +170,7 @@ class PhasePoller:
                     if code is EventCode.END_GREEN:
                         self._report_termination(phase, values, time_s)
                     self._report_event(Event(time_s, code, phase))
-            started_mask = self._changing_mask & reds & ~yellows
+            started_mask = self._get_starting_reds(bits)
             for phase in self._list_phases(started_mask):
                 interval = _RedInterval(time_s, offset_s + received_s, -math.inf)
                 self._reds.by_phase[phase].append(interval)
@@ -180,6 +180,11 @@ class PhasePoller:
             self._reds.by_phase[phase][-1].end_s = offset_s + sent_s
         self._bits, self._sent_s, self._received_s = bits, sent_s, received_s
 
+    def _get_starting_reds(self, bits: Bits) -> int:
+        ended_mask = self._changing_mask | self._bits[PhaseColumn.GREENS]
+        reds, yellows, greens = (bits[column] for column in _REQUIRED_COLUMNS)
+        return ended_mask & reds & ~yellows & ~greens
+
     def _list_changes(self, bits: Bits) -> Iterator[tuple[EventCode, int]]:
         """Yield each code with the mask of the phases that have it between _bits and bits."""
         previous = self._bits
@@ -188,11 +193,8 @@ class PhasePoller:
             yield code, bits[column] & ~previous[column]
         yield EventCode.END_GREEN, fallen[PhaseColumn.GREENS]
         yield EventCode.BEGIN_YELLOW, fallen[PhaseColumn.GREENS] & bits[PhaseColumn.YELLOWS]
-        yield (
-            EventCode.END_YELLOW,
-            (ended_mask := self._changing_mask & fallen[PhaseColumn.YELLOWS]),
-        )
-        yield EventCode.BEGIN_RED_CLEARANCE, ended_mask & bits[PhaseColumn.REDS]
+        yield EventCode.END_YELLOW, self._changing_mask & fallen[PhaseColumn.YELLOWS]
+        yield EventCode.BEGIN_RED_CLEARANCE, self._get_starting_reds(bits)
         yield EventCode.END_RED_CLEARANCE, fallen[PhaseColumn.PHASE_ONS]
         yield EventCode.PHASE_INACTIVE, fallen[PhaseColumn.PHASE_ONS]
         yield EventCode.PHASE_CALL_DROPPED, fallen[PhaseColumn.VEHICLE_CALLS]

@@ -23,6 +23,7 @@ from polefuse.maps.geometry import Approach, IntersectionMap, Lane
 from polefuse.results.schema import DetectedObject, Result
 
 _LOSS_TIMEOUT_S: Final = 1.0
+_MIN_SPEED_M_S: Final = 0.5
 # A vehicle has entered once its front is this far beyond the line, if the phase is then still red.
 # One that has only stopped late has not.
 _ENTRY_DEPTH_M: Final = 4.0
@@ -64,10 +65,14 @@ class RedLightMonitor:
                 del tracks[item.id]  # It is added again while it is in an approach.
             elif (entry := self._follow_crossing(track, item, front_m, time_s)) is not None:
                 yield entry
-        others = [item for item in vehicles if item.id not in tracks]
+        others = [
+            item
+            for item in vehicles
+            if item.id not in tracks and math.hypot(item.vx_m_s, item.vy_m_s) > _MIN_SPEED_M_S
+        ]
         for item, approach in pair_with_approaches(others, self._map):
             # Only a vehicle that can reach the line within the timeout needs a track.
-            if (speed_m_s := measure_closing_speed_m_s(approach, item)) > MIN_MOVING_SPEED_M_S / 2:
+            if (speed_m_s := measure_closing_speed_m_s(approach, item)) > _MIN_SPEED_M_S:
                 front_m = measure_front_distance_m(approach, item)
                 if 0 < front_m < _ENTRY_DEPTH_M + speed_m_s * _LOSS_TIMEOUT_S:
                     tracks[item.id] = _Track(approach, item, front_m, time_s)
