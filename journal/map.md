@@ -38,3 +38,14 @@ code with the request's token. A node therefore gains no authority: without an a
 - Unknown properties were first meant to be errors, as in every other file. Agencies' layers have columns of their own, so they are kept and listed.
 - `map set` replaces only the intersections that it is given. With the opposite default, setting one intersection's file would have
   deleted the other 199.
+
+## Proposals
+
+Vehicles that move towards the centre are grouped by direction, and a stop line is the foremost position at which many have waited. The foremost of all would be where
+left-turners wait inside the intersection, and the most frequent is sometimes the second place of the queue. On four simulated intersections, two minutes of traffic gave 12 of 16 stop
+lines, one of them 7 m too far ahead. Eleven minutes gave all 16, 0.1 to 0.5 m behind the true line. No real tracks and no curved road were tried.
+
+## The editor
+
+It is a page of its own, in SVG, where the browser finds the clicked shape. It has no aerial image, since the page may load nothing from other hosts; the trails of the traffic show the lanes.
+A zone must light up before it is saved, so the page repeats the adapter's test of class, speed, direction and overlap in JavaScript. Asking a node for that ten times a second would put geometry on the frame path.

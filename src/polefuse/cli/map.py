@@ -1,9 +1,12 @@
 """polefuse map"""
 
 import sys
+from collections import Counter
+from contextlib import aclosing
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from polefuse.admin.connection import SiteConnection
@@ -14,12 +17,20 @@ from polefuse.cli import admin_options, client_options
 from polefuse.cli.admin_options import edit_running_site, report_progress, require_confirmation
 from polefuse.client import Client
 from polefuse.client.maps import fetch_intersection_document, fetch_site_map
+from polefuse.client.names import fetch_intersection_names
 from polefuse.config.files import read_file, replace_file
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.config.topology import SiteTime
+from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.errors import InputError
 from polefuse.maps import documents
 from polefuse.maps.geojson import MapReader
+from polefuse.maps.proposals import MapProposer, Sighting
+from polefuse.results.schema import parse_result
+
+_FRAME_STRIDE = 2
+_MIN_SCORE = 0.5
 
 command = typer.Typer(no_args_is_help=True)
 
@@ -137,4 +148,65 @@ def get_map(
 
     _require_new_file(output_path)
     content = client_options.run_with_client(site_directory, urls, token_file, fetch_content)
+    _write_output(output_path, content)
+
+
+async def _propose_features(
+    client: Client, context: documents.MapContext, minutes: float
+) -> list[documents.Feature]:
+    key, proposer = context.intersection, MapProposer(context)
+    urls = await client.connection.find_replicas(key)
+    body = await client.connection.fetch_hedged(urls, f"/v1/intersections/{key}/time")
+    now_s = msgspec.json.decode(body, type=SiteTime).time_ms / 1000
+    last_frame = int(now_s - 1) * FRAMES_PER_SECOND
+    first_frame = last_frame - round(60 * minutes * FRAMES_PER_SECOND)
+    async with aclosing(client.replay_json(key, first_frame, last_frame)) as lines:
+        index = 0
+        async for line in lines:
+            if isinstance(line, bytes) and (index := index + 1) % _FRAME_STRIDE == 0:
+                result = parse_result(line)
+                for item in result.objects:
+                    if item.score >= _MIN_SCORE and item.class_name != "pedestrian":
+                        position_m, time_s = (
+                            complex(item.x_m, item.y_m),
+                            result.capture_time_ms / 1000,
+                        )
+                        velocity_m_s = complex(item.vx_m_s, item.vy_m_s)
+                        sighting = Sighting(time_s, position_m, velocity_m_s, item.length_m)
+                        proposer.add_sighting(item.id, sighting)
+    return list(proposer.propose_features())
+
+
+@command.command("propose")
+def propose_map(
+    intersections: Annotated[
+        list[str] | None,
+        typer.Argument(help="IDs or names of intersections.", show_default="all without features"),
+    ] = None,
+    minutes: Annotated[
+        float, typer.Option(min=0.1, max=120, help="How much of the latest traffic to use.")
+    ] = 15,
+    output_path: OutputOption = None,
+    site_directory: client_options.SiteOption = Path(),
+    urls: client_options.UrlsOption = None,
+    token_file: client_options.TokenFileOption = None,
+) -> None:
+    """Write approaches and stop lines that fit the saved traffic. This changes nothing."""
+
+    async def build_content(client: Client) -> bytes:
+        names, features = await fetch_intersection_names(client), []
+        for key in dict.fromkeys(map(names.find_id, intersections) if intersections else names.ids):
+            document = await fetch_intersection_document(client.connection, key)
+            if intersections or not document.features:
+                proposed = await _propose_features(client, document.polefuse, minutes)
+                counts = Counter(feature.properties["kind"] for feature in proposed)
+                report_progress(
+                    f"{document.polefuse.name}: {counts['approach']} approach(es), "
+                    f"{counts['stop_line']} stop line(s)"
+                )
+                features += proposed
+        return _format_collection(features)
+
+    _require_new_file(output_path)
+    content = client_options.run_with_client(site_directory, urls, token_file, build_content)
     _write_output(output_path, content)

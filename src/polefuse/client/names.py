@@ -14,7 +14,7 @@ class IntersectionNames:
     """names is by intersection ID."""
 
     def __init__(self, names: Mapping[int, str]) -> None:
-        self._names = set(names.values())
+        self.ids, self._names = sorted(names), set(names.values())
         self._matches = defaultdict[str, list[Intersection]](list)
         for key, name in names.items():
             for text in {name, str(key), f"id:{key}"}:

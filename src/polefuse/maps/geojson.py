@@ -122,9 +122,10 @@ def _normalize_geometry(geometry: Geometry | None, kind: str) -> Geometry:
     except msgspec.ValidationError as error:
         raise InputError(f"the coordinates of its {geometry.type}: {error}") from None
     coordinates = _round_coordinates(coordinates)
-    if geometry.type != expected and len(coordinates) == 1:
-        return Geometry(expected, coordinates[0])
-    return Geometry(geometry.type, coordinates)
+    parts = [coordinates] if geometry.type == expected else coordinates
+    for ring in (ring for part in parts for ring in part if expected == "Polygon"):
+        ring += [ring[0]] * (ring[0] != ring[-1])
+    return Geometry(expected, parts[0]) if len(parts) == 1 else Geometry(geometry.type, parts)
 
 
 def _normalize_properties(properties: dict[str, Any]) -> dict[str, Any]:

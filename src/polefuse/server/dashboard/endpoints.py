@@ -21,6 +21,7 @@ from polefuse.constants import (
     TOKENS_PER_POLE,
 )
 from polefuse.fusion.publication import PUBLISHED_RADIUS_M
+from polefuse.maps.properties import PROPERTY_TYPES
 from polefuse.node_api.status import LATENCY_BOUNDS_S, MAX_CLOCK_OFFSET_MS
 from polefuse.replication.clock.timing import MAX_ROUND_TRIP_NS
 from polefuse.results.tables import DEFAULT_ALARM_THRESHOLD
@@ -38,6 +39,7 @@ _SHARED_CONSTANTS: Final = {
     "DEADLINE_MS": DEADLINE_NS // MILLISECOND_NS,
     "FRAME_PERIOD_MS": FRAME_PERIOD_NS // MILLISECOND_NS,
     "LATENCY_BOUNDS_MS": [round(1000 * bound_s) for bound_s in LATENCY_BOUNDS_S],
+    "MAP_PROPERTIES": {kind: item.__struct_fields__ for kind, item in PROPERTY_TYPES.items()},
     "MAX_CLOCK_OFFSET_MS": MAX_CLOCK_OFFSET_MS,
     "MAX_ROUND_TRIP_MS": MAX_ROUND_TRIP_NS // MILLISECOND_NS,
     "PUBLISHED_RADIUS_M": PUBLISHED_RADIUS_M,

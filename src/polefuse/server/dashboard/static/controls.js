@@ -22,6 +22,7 @@ export function bindControls(view) {
     "next-frame": () => view.stepFrames(1),
     "toggle-playback": () => view.togglePlayback(),
     "show-live": () => view.showLive(),
+    "edit-map": () => location.assign(`/dashboard/map_editor.html#intersection=${view.feed.intersection.id}`),
     "scan-earlier": () => view.feed.scanEarlierFrames(),
   };
   for (const [id, handler] of Object.entries(clickHandlers)) getElement(id).addEventListener("click", handler);

@@ -1,0 +1,105 @@
+"""The map editor and `polefuse map propose`, over simulated traffic."""
+
+import json
+
+import pytest
+
+pytest.importorskip("playwright")
+
+from playwright.sync_api import expect
+
+from polefuse.maps.geojson import parse_site_map
+from polefuse.maps.geometry import build_intersection_map
+from tests.support.dashboard.browser import CHROMIUM_PATH, start_cluster
+from tests.support.maps import CENTRE, build_feature, build_rectangle, format_collection
+
+pytestmark = [
+    pytest.mark.processes,
+    pytest.mark.skipif(CHROMIUM_PATH is None, reason="Chromium is not on PATH"),
+]
+LOCATE_SCRIPT = """(svg, [x, y]) => {
+  const point = new DOMPoint(x, -y).matrixTransform(svg.getScreenCTM());
+  return [point.x, point.y];
+}"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with start_cluster(tmp_path_factory.mktemp("editor"), "site.intersections=1") as cluster:
+        yield cluster
+
+
+def locate_point(page, point_m):
+    return page.locator("#drawing").evaluate(LOCATE_SCRIPT, point_m)
+
+
+def draw_feature(page, kind, points_m):
+    page.locator(f"#tools [data-kind={kind}]").click()
+    for point_m in points_m:
+        page.mouse.click(*locate_point(page, point_m))
+    page.keyboard.press("Enter")
+
+
+def open_editor(page, cluster):
+    cluster.run_command("map", "clear", "0", "--yes")
+    page.goto(cluster.address)
+    expect(page.locator("#mode")).to_have_text("LIVE")
+    page.locator("#edit-map").click()
+    expect(page.locator("#hint")).to_contain_text("Click a feature")
+
+
+def save_map(page, cluster, expected_text):
+    page.locator("#admin-token").fill((cluster.site_directory / "admin/admin.token").read_text())
+    page.locator("#save-map").click()
+    expect(page.locator("#save-state")).to_contain_text(expected_text)
+
+
+def read_map(cluster):
+    features = parse_site_map(cluster.run_command("map", "get").encode())[0]
+    return build_intersection_map(features, CENTRE.latitude, CENTRE.longitude)
+
+
+def test_zone_lights_up_before_an_admin_saves_it(page, cluster):
+    open_editor(page, cluster)
+    draw_feature(page, "detector", build_rectangle(25, 25, 27, 27)[:4])
+    draw_feature(page, "detector", [(-35, 0), (0, -35), (35, 0), (0, 35)])
+    page.locator("[name=name]").fill("<b>all</b>")
+    expect(page.locator("#features path").last).to_have_class("is-occupied")
+    expect(page.locator(".is-occupied")).to_have_count(1)
+    page.locator("#save-map").click()
+    expect(page.locator("#save-state")).to_have_text("Saving needs an admin token.")
+    page.mouse.move(*locate_point(page, (0, 35)))
+    page.mouse.down()
+    page.mouse.move(*locate_point(page, (0, 20)), steps=3)
+    page.mouse.up()
+    draw_feature(page, "ignore", [(0, 0), (5, 0), (5, 5)])
+    page.locator("#undo").click()
+    save_map(page, cluster, "Saved as revision")
+    geometry = read_map(cluster)
+    zone = geometry.zones[1]
+    assert (zone.properties.detector, zone.properties.name) == (2, "<b>all</b>")
+    assert zone.polygon.bounds == pytest.approx((-35, -35, 35, 20), abs=0.2)
+    assert not geometry.ignored_areas
+    page.reload()
+    expect(page.locator("#feature-list button").last).to_have_text("2. detector 2 <b>all</b>")
+
+
+def test_invalid_or_overtaken_map_is_refused_and_stays_in_the_editor(page, cluster, tmp_path):
+    open_editor(page, cluster)
+    draw_feature(page, "stop_line", [(0, -15), (8, -15)])
+    draw_feature(page, "crosswalk", build_rectangle(-8, 11, 8, 14)[:4])
+    save_map(page, cluster, "no approach is within 5 m")
+    expect(page.locator("#feature-list [aria-current=true]")).to_contain_text("1. stop line")
+    draw_feature(page, "approach", build_rectangle(0, -40, 8, -15)[:4])
+    other = build_feature("ignore", build_rectangle(0, 0, 5, 5))
+    (tmp_path / "map.geojson").write_text(format_collection([other]))
+    cluster.run_command("map", "set", tmp_path / "map.geojson")
+    save_map(page, cluster, "has changed since it was read")
+    expect(page.locator("#feature-list button")).to_have_count(3)
+    assert len(read_map(cluster).ignored_areas) == 1
+
+
+def test_proposal_is_a_valid_map(cluster, tmp_path):
+    cluster.run_command("map", "propose", "0", "--output", path := tmp_path / "map.geojson")
+    assert json.loads(path.read_text())["type"] == "FeatureCollection"
+    cluster.run_command("map", "check", path)
