@@ -14,3 +14,6 @@ A dropped message is a lost one, which the Spin models already allow. A complete
 Real links have new keys for each connection, so they deliver such a message only if a replica restarts within its worker.
 
 **Test.** `test_reads_continue_after_a_delayed_heartbeat_of_replacement_disks`. `test_replica_that_learns_of_its_replacement_is_not_ready` needs that heartbeat, and now disables the rule.
+
+**A later deadlock.** In register schedule 129 with distant nodes, a former member and a new one had both restarted. The new one sent it no heartbeat, since it was no contact, so the former one echoed
+an old incarnation for ever, and never retired. The rule now applies only while the known incarnation is reachable.

@@ -17,13 +17,13 @@ or have had no grant. Using them where they differ had left residual wrong answe
 2. A is cut off after its own vote, and B and C decide w. All lose power, C returns with an older disk, and B stays down.
 
 A and C are equal in both runs, so they can neither serve v nor rule it out, and B will tell. This holds where A proposed v and the absent member voted.
-If the other voter is one of the two, its vote is a proof, and they could serve it. They still answer 503, because two fenced members are no quorum for any round.
-We had argued that they cannot show that it is on two disks. A tester model refuted that for the case in which both voted. So this part is a defect in availability, not a limit of the fault model.
+If the other voter is one of the two, its vote is a proof. A tester model showed that it still read 503, and reads [now use that proof](proposer-writes-last.md).
+Near members now give the proposer's vote a proof too, so these two runs remain only for the cases that the fault model lists.
 
 ## `restore_beside`, and a power failure that costs a disk
 
 The same two runs, where B never returns. Only a write after the decision separates them, and a disk can fail before any such write. Delivering after that write
-[breaks the failover](bug-restore-loses-newest-results.md) across 60 ms, so the limit is the price of one fsync per delivery. A surviving vote other than the proposer's [now keeps the result](never-guess-a-gap.md).
+[breaks the failover](bug-restore-loses-newest-results.md) across 60 ms, so the limit is the price of that distance. [Near members lose no result](proposer-writes-last.md).
 
 ## `unmarked_snapshots`: credentials
 
@@ -42,6 +42,27 @@ A trusted time source would separate the runs; the nodes have none but their clo
 A pole that has just booted receives nothing through its NAT before it has sent. A pole with a correct clock in its slot, and one whose clock is 200 ms off outside it, have the same state,
 and the first must send. This shows only that the first hello cannot be timed. Reserving all poles' hellos in every frame would keep the budget, at 0.52 Mbit/s per 100 poles,
 which the budgets at risk cannot spare. So it is a limit of P4 by choice, and stays in the guarantees.
+
+A booting pole could also wait for a time source of its own, which it need not have, or send fewer hellos. Fewer hellos only lower the probability of an excess, and delay every pole's first grant.
+
+## `derive` and `many_addresses`
+
+Both are in the threat model, and neither has an indistinguishable pair, so their expected failures stay. No modest change fixes either.
+
+A node that can authenticate a pole with a symmetric key can forge it, and with three nodes each hosts every sector. [Keys per sector](bug-exposed-endpoints-and-keys.md) would help
+only larger sites, and would make the replacement of a dead node need the root key. The attacker in question can already forge every result of the sectors on that node.
+
+An attacker who copies a pole's datagrams is on its radio path, and can deny it service by other means. Answering more addresses passes the test, but [one more copy after each original](bug-L22-copied-datagram.md)
+defeats it. A reply no larger than its hello, as a reviewer model proposed, cannot hold the replicas' addresses and the bundle's hash, and the grants would still go to four addresses.
+The fix is a proof of the address in the next hello. Its three reserved bytes could now carry one, in a new version of the pole protocol.
+
+## A node that was off during a restore with new credentials
+
+It served its old results to old tokens although it reached the restored nodes, because their certificates failed its check, and that counted as no answer.
+It now stops serving if no peer answers and one presents an unknown authority. An impostor at a failed peer's address can cause that too, but then only stops the reads of a node that has no quorum.
+
+Two runs remain. In the first, two such nodes reach each other and the restored ones. In the second, they are the survivors of a site, and an impostor has the other addresses. The second must serve.
+A notice that the restored nodes sign with their old keys would separate the runs. We did not build it, because a replacement server has no old key.
 
 ## `chown` does not belong there
 

@@ -26,7 +26,7 @@ A lone vote is either a proposal that lost, or all that remains of a delivered r
 | Declare every lone vote lost | A power failure that costs a disk loses the last result in two cases of three. |
 | **Let the proposer accept first, and say so in its `Accept`** | Chosen. Any later round with two witnesses meets the proposer or the other voter, so that voter's record is a proof by itself. It needs no write or message. Only the proposer's own lone vote is lost, which is one case of three. |
 | Adopt a lone vote if exactly one disk is known to be lost | It loses nothing that was readable before, and unmarked snapshots alone could not change an outcome. But an empty disk beside an unmarked snapshot from just before a takeover yields the losing proposal. Rejected, because it is a guess. Not built. |
-| Let the proposer write only after its peer has acknowledged the `Accept` | Both records would be proofs. The voter would learn the value one round trip later, which [has broken](bug-restore-loses-newest-results.md) the failover at 60 ms, and the owner would wake once more per frame. Not built. |
+| Let the proposer write only after its peer has acknowledged the `Accept` | Both records would be proofs. The voter would learn the value one round trip later, which [has broken](bug-restore-loses-newest-results.md) the failover at 60 ms, and the owner would wake once more per frame. [Built later](proposer-writes-last.md) for near members. |
 
 **Costs.** That result was readable before. The fault matrix has the case as `three-power-losses-one-stale`, whose report called it a violation of P3.
 `check_rereads` now allows HTTP 410 for the frames of the 250 ms before overlapping kills of two members, of which one loses data, and the report counts them.

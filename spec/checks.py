@@ -54,6 +54,8 @@ _RESTORE = f"{_SWAPS}2 COPIES RESTORE"
 _LATE_EPOCH = "FRAMES=5 START=4"
 _REPEATED_EPOCH = "FRAMES=4 START=1 REPEAT=5"
 _ROLLBACKS = "BALLOTS=2 ROLLBACKS=3"
+_NEAR_MEMBERS = "BALLOTS=3 ROLLBACKS=1 NEAR_MEMBERS"
+_ANY_DISTANCE = "BALLOTS=2 ROLLBACKS=3 ANY_DISTANCE"
 _THREE_BALLOT_ROLLBACKS = "BALLOTS=3 ROLLBACKS=1"
 
 _EXHAUSTIVE_CHECKS = [
@@ -84,6 +86,8 @@ _EXHAUSTIVE_CHECKS = [
     Check("witnesses", "two_ballots", _ROLLBACKS),
     Check("witnesses", "three_ballots", _THREE_BALLOT_ROLLBACKS),
     Check("witnesses", "two_rollbacks", "BALLOTS=3 ROLLBACKS=2 RESTARTS=0"),
+    Check("witnesses", "near_members", _NEAR_MEMBERS),
+    Check("witnesses", "any_distance", _ANY_DISTANCE),
     Check("settings", "late_epoch", _LATE_EPOCH),
     Check("settings", "repeated_epoch", _REPEATED_EPOCH),
     Check("handoff", "restore", ""),
@@ -204,6 +208,8 @@ _REMOVAL_CHECKS = [
         "one_result",
         "two_witnesses promise_of_this_process proposer_accepts_first",
     ),
+    *_remove_each("witnesses", _NEAR_MEMBERS, "saved_result", "proposer_writes_last"),
+    *_remove_each("witnesses", _ANY_DISTANCE, "one_result", "proof_by_witness"),
     *_remove_each("witnesses", _THREE_BALLOT_ROLLBACKS, "one_result", "witnessed_ballots"),
     *_remove_each(
         "witnesses", "BALLOTS=2 ROLLBACKS=0", "saved_result", "proven_values fence_covers_start"

@@ -4,6 +4,8 @@
  *
  * A round with ballot b has the proposer b % 3 and, if it is free to choose, the value b + 1.
  * Ballot 0 is the owner's. All messages stay deliverable. ROLLBACKS bounds the returns to snapshots.
+ * With NEAR_MEMBERS, a proposer that is a witness holds its vote in memory until a peer has voted.
+ * With ANY_DISTANCE, it may.
  */
 #include "common.pml"
 
@@ -13,7 +15,7 @@
 
 mtype = { /* safeguards */
     two_witnesses, witnessed_ballots, promise_of_this_process, proposer_accepts_first,
-    proven_values, fence_covers_start
+    proven_values, fence_covers_start, proposer_writes_last, proof_by_witness
 };
 mtype = { /* goals */ lost_after_rollback, value_of_one_disk };
 
@@ -34,9 +36,11 @@ typedef Round {
 
 Disk disks[3], snapshots[3];
 Round rounds[BALLOTS];
-byte restarted_nodes, snapshot_nodes, rollback_count;
+Disk written[3];                /* of held_nodes, whose disks[] are only in memory */
+byte held_nodes, restarted_nodes, snapshot_nodes, rollback_count;
 byte result;                    /* the value other than LOST that is decided or proven */
 bool is_decided, is_lost;
+bool is_delivered;              /* Two witnesses have decided a witness's proposal. */
 
 #define disk disks[node]
 #define round rounds[ballot]
@@ -44,6 +48,18 @@ bool is_decided, is_lost;
 #define IS_WITNESS(node) !(restarted_nodes & BIT(node))
 #define IS_QUORUM(nodes, unfenced) (nodes == ALL_NODES || HAS_TWO_NODES(unfenced))
 #define IS_UNFENCED(node) (IS_WITNESS(node) || !HAS(fence_covers_start))
+
+#ifdef NEAR_MEMBERS
+#define MAY_HOLD (IS_WITNESS(node) && HAS(proposer_writes_last))
+#define MUST_HOLD MAY_HOLD
+#elif defined(ANY_DISTANCE)
+#define MAY_HOLD IS_WITNESS(node)
+#define MUST_HOLD false
+#else
+#define MAY_HOLD false
+#define MUST_HOLD false
+#endif
+#define IS_HELD (held_nodes & BIT(node))
 
 inline copy_disk(to, from) {
     to.promised = from.promised;
@@ -89,7 +105,16 @@ inline serve_value(served) {
     fi
 }
 
+inline end_hold() {
+    held_nodes = held_nodes & ~BIT(node);
+    clear_disk(written[node])
+}
+
 inline restart_process() {
+    if
+    :: IS_HELD -> copy_disk(disk, written[node]); end_hold()
+    :: else
+    fi;
     restarted_nodes = restarted_nodes | BIT(node);
     for (b : 0 .. BALLOTS - 1) {
         rounds[b].current_nodes = rounds[b].current_nodes & ~BIT(node);
@@ -102,7 +127,7 @@ inline restart_process() {
 #define MAY_ACCEPT (disk.promised <= ballot + 1 && (IS_WITNESS(node) \
     || (round.current_nodes & BIT(node)) || !HAS(promise_of_this_process)))
 
-inline accept_value() {
+inline accept_in_memory() {
     if
     :: disk.value != round.value -> disk.ballots = 0; disk.is_proven = false
     :: else
@@ -110,9 +135,18 @@ inline accept_value() {
     disk.promised = ballot + 1;
     disk.accepted = ballot + 1;
     disk.value = round.value;
-    disk.ballots = disk.ballots | (BIT(ballot) * (IS_WITNESS(node) || !HAS(witnessed_ballots)));
-    disk.is_proven = (disk.is_proven || (node != PROPOSER && round.is_witnessed
-        && (IS_WITNESS(node) || !HAS(witnessed_ballots))));
+    disk.ballots = disk.ballots | (BIT(ballot) * (IS_WITNESS(node) || !HAS(witnessed_ballots)))
+}
+
+/* The other witness of the ballot is its proposer, or the voter for which a held vote has waited. */
+#define HAS_OTHER_WITNESS (node != PROPOSER -> round.is_witnessed \
+    : IS_HELD && ((round.unfenced_nodes & ~BIT(node)) || !HAS(proof_by_witness)))
+
+inline accept_value() {
+    accept_in_memory();
+    disk.is_proven = (disk.is_proven
+        || (HAS_OTHER_WITNESS && (IS_WITNESS(node) || !HAS(witnessed_ballots))));
+    end_hold();
     if
     :: disk.is_proven -> serve_value(disk.value) /* Acceptor.list_recoverable_spans */
     :: else
@@ -125,7 +159,12 @@ inline accept_value() {
         serve_value(round.value);
         is_decided = is_decided || round.value != LOST;
         is_lost = is_lost || round.value == LOST;
-        CHECK(saved_result, rollback_count || !(is_decided && is_lost))
+        CHECK(saved_result, rollback_count || !(is_decided && is_lost));
+#ifdef NEAR_MEMBERS
+        is_delivered = is_delivered || (round.value != LOST && round.is_witnessed
+            && HAS_TWO_NODES(round.unfenced_nodes));
+        CHECK(saved_result, rollback_count > 1 || !(is_delivered && is_lost))
+#endif
     :: else
     fi
 }
@@ -176,6 +215,7 @@ proctype voter(byte node, ballot) {
         ballot && disk.promised <= ballot + 1 ->
         printf("%c promises ballot %d\n", NAME(node), ballot);
         disk.promised = ballot + 1;
+        written[node].promised = (IS_HELD -> ballot + 1 : 0);
         if
         :: !round.has_ended && !(round.promised_nodes & BIT(node)) ->
             copy_disk(round.promises[node], disk);
@@ -188,10 +228,24 @@ proctype voter(byte node, ballot) {
     )
     :: STEP(
         /* Proposer._start_round */
-        MAY_PROPOSE -> select_value();
+        MAY_PROPOSE && !MUST_HOLD -> select_value();
         round.is_witnessed = (MAY_ACCEPT && IS_WITNESS(node)) || !HAS(proposer_accepts_first);
         if
         :: MAY_ACCEPT -> accept_value()
+        :: else
+        fi
+    )
+    :: STEP(
+        /* Acceptor.hold_vote */
+        MAY_PROPOSE && MAY_HOLD -> select_value();
+        round.is_witnessed = MAY_ACCEPT || !HAS(proposer_accepts_first);
+        if
+        :: MAY_ACCEPT ->
+            if
+            :: !IS_HELD -> copy_disk(written[node], disk); held_nodes = held_nodes | BIT(node)
+            :: else
+            fi;
+            accept_in_memory()
         :: else
         fi
     )
@@ -202,7 +256,10 @@ proctype voter(byte node, ballot) {
         restart_process()
     )
     :: STEP(
-        round.value != NONE && MAY_ACCEPT ->
+        /* Proposer.receive_accepted releases a held vote once that completes a quorum. */
+        round.value != NONE && MAY_ACCEPT && (node != PROPOSER || !MUST_HOLD
+            || (IS_HELD && IS_QUORUM((round.voted_nodes | BIT(node)),
+                (round.unfenced_nodes | BIT(node))))) ->
         printf("%c accepts ballot %d\n", NAME(node), ballot);
         accept_value()
     )
@@ -218,16 +275,19 @@ proctype machine(byte node) {
             + (snapshot_nodes >> 2) < ROLLBACKS ->
         printf("%c takes a snapshot\n", NAME(node));
         snapshot_nodes = snapshot_nodes | BIT(node);
-        copy_disk(snapshots[node], disk)
+        if
+        :: IS_HELD -> copy_disk(snapshots[node], written[node])
+        :: else -> copy_disk(snapshots[node], disk)
+        fi
     )
     :: STEP(
         snapshot_nodes & BIT(node) ->
         printf("%c returns to its snapshot\n", NAME(node));
         rollback_count++;
         snapshot_nodes = snapshot_nodes & ~BIT(node);
+        restart_process();
         copy_disk(disk, snapshots[node]);
-        clear_disk(snapshots[node]);
-        restart_process()
+        clear_disk(snapshots[node])
     )
     od
 }

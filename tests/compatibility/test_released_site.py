@@ -17,7 +17,6 @@ from polefuse.config.revisions import compute_checksum, is_decided
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.server.configuration.files import StoredConfiguration
-from polefuse.storage.saved_replica import SavedReplica
 from tests.support.archives import extract_archive
 from tests.support.process_cluster import Cluster, find_free_port, wait_until
 from tests.support.server.histories import restart_nodes
@@ -169,16 +168,9 @@ def test_released_volumes_are_imported(tmp_path, version):
         cluster.wait_until_ready("/healthz")
         cluster.run_command("site", "restore", "--keep-credentials", "--yes", "--without-data")
         with restart_nodes(cluster, names[:1]):
-            for name in names:
-                paths = ("--volume", tmp_path / f"{name}-volume", "--data", tmp_path / names[0])
-                cluster.run_command("import-volume", *paths)
+            volumes = (f"--volume={tmp_path / name}-volume" for name in names)
+            cluster.run_command("import-volume", *volumes, "--data", tmp_path / names[0])
         cluster.wait_until_ready()
-        if version == "0.1.0":  # Its last frames are only votes, which prove no decision.
-            paths = tmp_path.glob("*-volume/sector-*")
-            stop_frame = min(SavedReplica(item, reads_format_1=True).stop_frame for item in paths)
-            assert cluster.last_frame - stop_frame < 100
-            cluster.last_frame, lines = stop_frame - 1, cluster.expected.splitlines(keepends=True)
-            cluster.expected = b"".join(i for i in lines if json.loads(i)["frame"] < stop_frame)
         results = map(json.loads, cluster.expected.splitlines())
         for item in {item["intersection"]: item for item in results}.values():
             path = f"/v1/intersections/{item['intersection']}/results/{item['frame']}"

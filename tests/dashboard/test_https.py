@@ -1,11 +1,8 @@
 """The dashboard and the commands against nodes that serve HTTPS."""
 
 import shutil
-import ssl
-from http.client import HTTPSConnection
 
 import pytest
-from msgspec.structs import replace
 
 pytest.importorskip("playwright")
 
@@ -13,32 +10,11 @@ from playwright.sync_api import expect
 
 from polefuse.config.certificates import create_authority
 from tests.support.dashboard.browser import CHROMIUM_PATH, launch_browser
-from tests.support.process_cluster import Cluster
+from tests.support.https_cluster import HttpsCluster
 
 pytestmark = pytest.mark.processes
 
-# Only "localhost" in lower case selects plain HTTP; resolvers and certificates ignore the case.
-HOST = "LOCALHOST"
 TIMEOUT_MS = 60_000
-
-
-class HttpsCluster(Cluster):
-    def __init__(self, path):
-        super().__init__(path, 1, 1)
-        nodes = tuple(replace(node, host=HOST) for node in self.site.nodes)
-        self.site = replace(self.site, nodes=nodes)
-        self.directory.save_site(self.site)
-        for node in nodes:
-            self.directory.create_node_secrets(node)
-
-    def start_node(self, name):
-        super().start_node(name, extra_options=["--listen", "127.0.0.1"])
-
-    def open_request(self, url, path, *_):
-        tls = ssl.create_default_context(cafile=self.directory.ca_path)
-        connection = HTTPSConnection(url.removeprefix("https://"), timeout=30, context=tls)
-        connection.request("GET", path, headers={"Connection": "close"})
-        return connection.getresponse()
 
 
 @pytest.fixture(scope="module")

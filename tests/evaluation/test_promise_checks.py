@@ -272,3 +272,13 @@ def test_incident_of_an_added_sector_is_timed_from_the_start_of_the_run():
         for tables in (rows, later_rows)
     ]
     assert [incident.start_s for incident in build_report(summaries).incidents] == [30.5, 30.5]
+
+
+@pytest.mark.parametrize(("delay_ms", "is_exempt"), [(0, False), (30, False), (40, True)])
+def test_result_before_the_last_may_read_as_lost_only_if_both_were_in_flight(delay_ms, is_exempt):
+    rows = build_rows()
+    for row in (ROW, ROW + 1):
+        rows["sector_frames"][row] |= {"multiple_faults": True, "may_be_lost": True}
+    rows["deliveries"][ROW]["received_ns"] += delay_ms * MS
+    rows["rereads"][ROW]["http_status"] = 410
+    assert evaluate_rows(rows).promises["P3"] == is_exempt

@@ -1,8 +1,5 @@
 """Outcomes that arrive after the deadline, in virtual time."""
 
-import itertools
-
-from benchmarks.loaded_failover import play_failover
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
 from tests.support.known_issues import mark_known_issue
 from tests.support.sector.ownership import run_overload
@@ -51,9 +48,3 @@ def test_lasting_overload_of_twice_the_capacity_gives_abstains_on_time():
     workers.set_cost_factor(3.3)
     workers.run_frames(40)
     assert list_late_frames(workers, workers.run_frames(40)) == []
-
-
-@mark_known_issue("the survivors have no margin for the takeovers")
-def test_failover_between_nearly_saturated_servers_is_on_time():
-    for cost_factor, node in itertools.product((1.3, 1.4), range(3)):
-        assert max(play_failover(cost_factor, node, 0, slowdown=1)[0]) <= DEADLINE_NS

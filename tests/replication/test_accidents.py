@@ -24,7 +24,12 @@ from polefuse.simulation.schedules.compound_accidents import (
     draw_slow_clocks,
     draw_traceless_rollback,
 )
-from polefuse.simulation.schedules.schedule import INITIAL_MEMBERS, FaultKind, Schedule
+from polefuse.simulation.schedules.schedule import (
+    DISTANT_LINK_DELAY_NS,
+    INITIAL_MEMBERS,
+    FaultKind,
+    Schedule,
+)
 from polefuse.simulation.schedules.trace import get_frame
 from polefuse.storage import copy_detection
 from polefuse.storage.executor import Storage
@@ -154,12 +159,6 @@ COMPOUND_FAULTS = {
             Fence.update_witness_frame, "start_ns - EARLIEST_VOTE_NS", "0", "check_agreement"
         ),
     ),
-    "a lone vote is adopted without witnesses": (
-        draw_traceless_rollback,
-        PlantedFault(
-            value_selection._is_proven, ">= quorum_size", ">= 0", "check_agreement", first_index=234
-        ),
-    ),
 }
 
 
@@ -230,3 +229,21 @@ def test_results_of_three_replacement_disks_are_not_decided_again_without_host_r
     cluster.environment.run_until(60 * SECOND_NS)
     assert read_frame(cluster, 0, get_frame(24 * SECOND_NS)).status is ReadStatus.UNKNOWN
     assert list(check_agreement(cluster.environment.trace)) == []
+
+
+def play_rollback_behind_a_takeover():
+    """Only a distant owner's losing proposals outlast the rollback of both its peers."""
+    starts = tuple(build_fault(7, 1, FaultKind.CRASH, node) for node in INITIAL_MEMBERS)
+    faults = (*starts, build_fault(6, 2, FaultKind.ISOLATE, 0))
+    schedule = Schedule(1, faults, is_single_fault=False, link_delay_ns=DISTANT_LINK_DELAY_NS)
+    kinds = dict.fromkeys((1, 2), AccidentKind.SNAPSHOT)
+    times_ns = dict.fromkeys(kinds, 6 * SECOND_NS)
+    accident = Accident(schedule, kinds, starts[1:], (), times_ns, False, is_traceless=True)
+    return AccidentCluster(accident).find_violations()
+
+
+def test_adoption_of_a_lone_vote_without_witnesses_is_found(monkeypatch):
+    assert play_rollback_behind_a_takeover() == {}
+    fault = PlantedFault(value_selection._is_proven, ">= quorum_size", ">= 0", "check_agreement")
+    fault.apply(monkeypatch)
+    assert fault.checker in play_rollback_behind_a_takeover()

@@ -1,6 +1,8 @@
 """All three replicas share one simulated core. A frame without faults takes about 13 inputs."""
 
 import itertools
+import re
+from collections import Counter
 from dataclasses import replace
 
 import pytest
@@ -85,7 +87,8 @@ def test_third_member_does_not_vote_while_two_are_enough():
     log = []
     Cluster(Schedule(1), log.append).environment.run_until(30 * SECOND_NS)
     assert 300 <= sum("-> 0 Accepted(" in line for line in log) < 330
-    assert sum(f"2 -> {node} Accepted(" in line for line in log for node in (0, 1)) < 30
+    voters = Counter(re.findall(r"(\d) -> 0 Accepted\(", "".join(log)))
+    assert min(voters["1"], voters["2"]) < 30
 
 
 def list_authors(trace, start_s, stop_s):

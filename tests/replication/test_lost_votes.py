@@ -11,7 +11,12 @@ from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, A
 from polefuse.simulation.schedules.checkers import check_agreement, index_first_deliveries
 from polefuse.simulation.schedules.compound_accidents import generate_compound_accident
 from polefuse.simulation.schedules.environment import ObservedDisk
-from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
+from polefuse.simulation.schedules.schedule import (
+    DISTANT_LINK_DELAY_NS,
+    DiskState,
+    FaultKind,
+    Schedule,
+)
 from polefuse.simulation.schedules.trace import get_frame
 from tests.support.replication.clock_steps import (
     build_restart,
@@ -153,7 +158,7 @@ def test_restore_gives_up_a_damaged_frame_whose_voters_have_left(members):
 
 @pytest.mark.parametrize("absent_node", NODES)
 @pytest.mark.parametrize("failure_s", [8, 8.25, 8.5, 8.75])
-def test_two_nodes_reread_all_but_the_last_result_after_a_power_failure(absent_node, failure_s):
+def test_two_nodes_reread_every_result_after_a_power_failure(absent_node, failure_s):
     faults = [
         build_fault(failure_s, 1 + 100 * (node == absent_node), FaultKind.CRASH, node)
         for node in NODES
@@ -162,7 +167,7 @@ def test_two_nodes_reread_all_but_the_last_result_after_a_power_failure(absent_n
     run_until(cluster, failure_s)
     deliveries = sorted(index_first_deliveries(cluster.environment.trace).items())
     run_until(cluster, failure_s + 10)
-    for frame, delivery in deliveries[-20:-1]:
+    for frame, delivery in deliveries[-20:]:
         answer = read_frame(cluster, (absent_node + 1) % len(NODES), frame)
         assert answer.outcomes == [delivery.decision.outcome]
 
@@ -266,18 +271,22 @@ def test_later_restarts_turn_no_rollback_into_an_outage(restarted_nodes):
     assert read_frame(cluster, 1, frame).status is ReadStatus.LOST
 
 
+@pytest.mark.parametrize("link_delay_ns", [0, DISTANT_LINK_DELAY_NS])
 @pytest.mark.parametrize("empty_node", [None, *NODES])
 @pytest.mark.parametrize("failure_s", [8, 8.03, 8.06, 8.09, 8.12, 8.15])
-def test_power_failure_loses_no_result_unless_only_its_proposer_has_it(empty_node, failure_s):
+def test_power_failure_loses_no_result_unless_only_a_distant_proposer_has_it(
+    empty_node, failure_s, link_delay_ns
+):
     disks = {
         node: DiskState.EMPTY if node == empty_node else DiskState.POWER_LOSS for node in NODES
     }
     faults = [build_fault(failure_s, 1, FaultKind.CRASH, node, disk=disks[node]) for node in NODES]
-    cluster = build_cluster(*faults, is_single_fault=False)
+    cluster = build_cluster(*faults, is_single_fault=False, link_delay_ns=link_delay_ns)
     run_until(cluster, failure_s)
     outcomes, trace = list_outcomes(cluster, 6, 9), cluster.environment.trace
     newest = index_first_deliveries(trace)[max(outcomes)].decision
-    if empty_node in trace.sync_times_ns[newest.outcome].keys() - {newest.author.node}:
+    voters = trace.sync_times_ns[newest.outcome].keys() - {newest.author.node}
+    if link_delay_ns and voters == {empty_node}:
         del outcomes[newest.frame]
     run_cluster(cluster)
     for frame, outcome in outcomes.items():
@@ -285,8 +294,10 @@ def test_power_failure_loses_no_result_unless_only_its_proposer_has_it(empty_nod
 
 
 def test_last_result_returns_with_a_volume_that_was_not_mounted_after_a_power_failure():
-    faults = *build_restart(8.05), build_fault(20, 1, FaultKind.CRASH, 2)
-    cluster = build_cluster(*faults, is_single_fault=False)
+    # Without node 1, only node 2 votes for the distant owner.
+    isolation = build_fault(7.5, 1, FaultKind.ISOLATE, 1)
+    faults = isolation, *build_restart(8.05), build_fault(20, 1, FaultKind.CRASH, 2)
+    cluster = build_cluster(*faults, is_single_fault=False, link_delay_ns=DISTANT_LINK_DELAY_NS)
     run_until(cluster, 8.5)
     frame, outcome = max(list_outcomes(cluster, 7, 9).items())
     assert cluster.environment.trace.sync_times_ns[outcome].keys() == {0, 2}

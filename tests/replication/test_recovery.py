@@ -119,7 +119,8 @@ def test_padded_vote_files_are_no_larger_after_an_outage_of_days_than_of_seconds
         faults = [build_fault(3, outage_s, FaultKind.CRASH, node) for node in range(3)]
         cluster = build_cluster(*faults, is_single_fault=False)
         assert get_status_at(cluster, outage_s + 5, 2).missing_frame_count == 0
-        sizes.append(sum(map(cluster.disks[2].get_size, VOTE_FILE_NAMES)))
+        disks = (cluster.disks[node] for node in range(3))
+        sizes.append(max(sum(map(disk.get_size, VOTE_FILE_NAMES)) for disk in disks))
     assert sizes[1] <= sizes[0] + DISK_BLOCK_BYTES
 
 

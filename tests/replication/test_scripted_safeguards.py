@@ -62,7 +62,7 @@ def test_trust_in_local_files_on_an_old_or_sealed_report_is_found(monkeypatch):
     )
     with monkeypatch.context() as patch:
         fault.apply(patch)
-        times_s = [4 + offset_ms / 1000 for offset_ms in range(0, 1000, 50)]
+        times_s = [4 + offset_ms / 1000 for offset_ms in range(600, 1600, 50)]
         failing_s = [item for item in times_s if fault.checker in play_lost_vote_log(item)]
     assert failing_s
     assert play_lost_vote_log(failing_s[0]) == {}

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import shutil
 import time
 
 import pytest
@@ -23,6 +24,7 @@ from polefuse.config.pole_file import load_pole_file
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.server.network.credentials import InstalledCredentials
+from tests.support.https_cluster import HttpsCluster
 from tests.support.process_cluster import find_free_port, wait_until
 from tests.support.server import lost_changes
 from tests.support.server.configuration_rounds import SITE
@@ -237,3 +239,26 @@ def test_node_that_is_removed_after_a_rotation_holds_the_new_root_key():
     site = replace(SITE, removed_node_ids=(7, 8), destroyed_node_ids=(4,))
     access = AccessList(root_key_ids=("new",), excluded_node_ids={"new": (7,), "retired": ()})
     assert list_removed_key_holders(site, access) == [4, 8]
+
+
+def test_node_that_missed_new_credentials_serves_no_old_token_once_it_reaches_a_peer(tmp_path):
+    with HttpsCluster(tmp_path) as cluster:
+        old_path, url = (
+            shutil.copytree(cluster.directory.path, tmp_path / "old"),
+            cluster.get_urls()[2],
+        )
+        frame = min(cluster.receive_results(url, 0, 35))
+        path, headers = (
+            f"/v1/intersections/0/results/{frame}",
+            {"Authorization": f"Bearer {cluster.token}"},
+        )
+
+        def fetch_old_status():
+            with cluster.open_request(url, path, headers, site_path=old_path) as response:
+                return response.status
+
+        cluster.kill_node("n2")
+        restore_site(cluster, "--new-credentials", "--without", "n2")
+        cluster.start_node("n2", old_path)
+        assert wait_until(fetch_old_status) == 503
+        assert "peer_authority_unknown" in (tmp_path / "n2.log").read_text()

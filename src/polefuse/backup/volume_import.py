@@ -5,7 +5,7 @@ The node's peers then copy them. Nothing is deleted or replaced, and the volume 
 
 import contextlib
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -41,34 +41,50 @@ class SectorImport(NamedTuple):
     omitted_ids: list[int]  # of the intersections whose results were left out
 
 
-def import_volume(
-    volume_path: Path, data_path: Path, omits_unknown: bool = False
+def import_volumes(
+    volume_paths: Sequence[Path], data_path: Path, omits_unknown: bool = False
 ) -> list[SectorImport]:
-    """Import each sector that both directories hold. It can be interrupted and repeated.
+    """Import each volume's sectors that data_path holds too. It can be interrupted and repeated.
 
     Without omits_unknown, a frame with an intersection that the site lacks raises InputError.
     """
     try:
-        volume, assignment = _load_assignment(volume_path), _load_assignment(data_path)
-        if volume_path.samefile(data_path):
-            raise InputError(f"--volume {volume_path} is the data directory itself")
-        if volume.site.compute_identity() != assignment.site.compute_identity():
-            raise InputError(f"{volume_path} belongs to another site, {volume.site.name!r}")
+        volumes = {path: _load_assignment(path) for path in volume_paths}
+        assignment, target = _load_assignment(data_path), DataDirectory(data_path)
+        for path, volume in volumes.items():
+            if path.samefile(data_path):
+                raise InputError(f"--volume {path} is the data directory itself")
+            if volume.site.compute_identity() != assignment.site.compute_identity():
+                raise InputError(f"{path} belongs to another site, {volume.site.name!r}")
+            if DataDirectory(path).is_locked():
+                raise InputError(f"a process is using {path}; stop it first")
         if data_path.stat().st_uid != os.geteuid():
             raise InputError(f"run the command as {data_path.owner()}, who owns {data_path}")
-        source, target = DataDirectory(volume_path), DataDirectory(data_path)
-        if source.is_locked():
-            raise InputError(f"a process is using {volume_path}; stop it first")
         target.acquire_lock()
         return [
             _SectorImporter(sector.id, volume.site, source, assignment.site, target).import_frames(
                 omits_unknown
             )
             for sector in assignment.sectors
-            if source.get_sector_path(sector.id).is_dir()
+            for volume, source in _load_sources(volumes, sector.id)
         ]
     except OSError as error:
         raise InputError(f"{error.filename or data_path}: {error.strerror or error}") from None
+
+
+def _load_sources(
+    volumes: Mapping[Path, NodeAssignment], sector: int
+) -> list[tuple[NodeAssignment, SavedReplica]]:
+    """Return the volumes' replicas of sector, with the results that their votes together prove."""
+    sources = []
+    for path, volume in volumes.items():
+        if (sector_path := DataDirectory(path).get_sector_path(sector)).is_dir():
+            with _name_errors(sector_path):
+                sources.append((volume, SavedReplica(sector_path, reads_format_1=True)))
+    for volume, source in sources:
+        others = (item for other, item in sources if other.node != volume.node)
+        source.add_proven_results([vote for item in others for vote in item.votes])
+    return sources
 
 
 @contextlib.contextmanager
@@ -103,24 +119,22 @@ class _SectorImporter:
         self,
         sector: int,
         source_site: Site,
-        source: DataDirectory,
+        source: SavedReplica,
         site: Site,
         target: DataDirectory,
     ) -> None:
         self._sector = sector
-        with _name_errors(source_path := source.get_sector_path(sector)):
-            self._source = SavedReplica(source_path, reads_format_1=True)
+        self._source = source
         self._target = SavedReplica(target.get_sector_path(sector))
         payloads = (
             item.configuration for item in self._source.epochs if item.configuration.payload
         )
         if any(decode_settings(item).sector.id != sector for item in payloads):
-            raise InputError(f"{source_path} is misplaced: it holds another sector")
+            raise InputError(f"{source.path} is misplaced: it holds another sector")
         for replica in (self._source, self._target):
             # Files of storage format 1 name no location.
             if replica.location and replica.location[:2] != (site.compute_identity(), sector):
                 raise InputError(f"{replica.path} is misplaced: it holds {replica.location}")
-        self._source.add_proven_results()
         if not self._target.epochs or self._target.vote_log.has_lost_batches:
             raise InputError(
                 f"{self._target.path} is empty or damaged; start the node, and wait until "

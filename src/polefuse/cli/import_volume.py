@@ -5,13 +5,14 @@ from typing import Annotated
 
 import typer
 
-from polefuse.backup.volume_import import import_volume
+from polefuse.backup.volume_import import import_volumes
 from polefuse.errors import InputError
 
 
 def run_command(
     volume: Annotated[
-        Path, typer.Option(help="An earlier data directory or a backup, of any node of the site.")
+        list[Path],
+        typer.Option(help="An earlier data directory or a backup, of any node. Repeatable."),
     ],
     data: Annotated[Path, typer.Option(help="The data directory of a stopped node.")],
     omit_unknown: Annotated[
@@ -20,8 +21,9 @@ def run_command(
     ] = False,
 ) -> None:
     """Add a volume's results to a stopped node, for the frames that read as lost."""
-    if not (sectors := import_volume(volume, data, omit_unknown)):
-        raise InputError(f"{volume} holds none of the sectors of {data}; use another node")
+    if not (sectors := import_volumes(volume, data, omit_unknown)):
+        names = " or ".join(map(str, volume))
+        raise InputError(f"{names} holds none of the sectors of {data}; use another node")
     for item in sectors:
         omission = f", without intersections {item.omitted_ids}" if item.omitted_ids else ""
         print(

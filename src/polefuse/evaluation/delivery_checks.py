@@ -1,12 +1,13 @@
 """Checks of P1, P2, P3 and P7 against what subscribers received."""
 
+import itertools
 from collections import Counter
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import DEADLINE_NS, EVIDENCE_WINDOW_FRAMES
+from polefuse.constants import DEADLINE_NS, EVIDENCE_WINDOW_FRAMES, MILLISECOND_NS
 from polefuse.evaluation.columns import (
     NEVER_NS,
     Columns,
@@ -20,6 +21,7 @@ from polefuse.evaluation.reading import SectorRecords
 from polefuse.evaluation.violations import ViolationLog
 
 _HTTP_OK, _HTTP_NOT_FOUND, _HTTP_GONE = 200, 404, 410
+_MAX_ROUND_TRIP_NS = 65 * MILLISECOND_NS
 NOT_REREAD_DESCRIPTION = "a delivered outcome was not reread after the last frame"
 
 
@@ -129,7 +131,7 @@ def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> in
         (rereads["http_status"] == _HTTP_GONE) & (requested_ns < outcomes.expires_ns[results])
     )
     is_denied &= requested_ns > outcomes.received_ns[results]
-    is_exempt = is_denied & (rereads["http_status"] == _HTTP_GONE) & outcomes.may_be_lost[results]
+    is_exempt = is_denied & (rereads["http_status"] == _HTTP_GONE) & _mark_last(outcomes)[results]
     log.add_results(
         "P3", "a replica called a delivered outcome missing", results[is_denied & ~is_exempt]
     )
@@ -145,6 +147,23 @@ def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> in
             np.flatnonzero(outcomes.is_received & ~is_reread),
         )
     return len(np.unique(results[is_exempt]))
+
+
+def _mark_last(outcomes: Outcomes) -> Mask:
+    """Mark those of may_be_lost that were received within a round trip of the last of them."""
+    is_candidate, capture_ns = outcomes.may_be_lost & outcomes.is_received, outcomes.capture_ns
+    # A frame is saved as a whole, so its first receipt counts.
+    receipts_ns = {
+        key: outcomes.received_ns[is_candidate & (capture_ns == key)].min()
+        for key in np.unique(capture_ns[is_candidate])
+    }
+    earlier_captures_ns = [
+        first
+        for first, later in itertools.combinations(receipts_ns, 2)
+        if later - first <= DEADLINE_NS
+        and receipts_ns[later] - receipts_ns[first] > _MAX_ROUND_TRIP_NS
+    ]
+    return is_candidate & ~np.isin(capture_ns, earlier_captures_ns)
 
 
 def check_evidence(records: SectorRecords, outcomes: Outcomes, log: ViolationLog) -> None:

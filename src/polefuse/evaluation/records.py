@@ -75,7 +75,7 @@ _COLUMN_TYPES = {
     "truth_hazards": _HAZARD,
     "poles": {"sector": pa.int32(), "pole": pa.int32(), "intersection": pa.int32()},
     # multiple_faults: two or more of the sector's replicas were faulty or still recovering.
-    # may_be_lost: captured just before several replicas stopped, of which one lost its disk.
+    # may_be_lost: captured just before distant replicas stopped, of which one lost its disk.
     # expires_ns: when the site's retention period ends for the frame.
     "sector_frames": _SECTOR_KEY
     | {

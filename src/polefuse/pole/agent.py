@@ -41,7 +41,6 @@ from polefuse.wire.hello import (
     BUNDLE_FINGERPRINT_BYTES,
     Hello,
     compute_bundle_tag,
-    compute_grant_age,
     seal_hello,
 )
 from polefuse.wire.sizes import (
@@ -315,7 +314,6 @@ class PoleAgent:
             fingerprint,
             is_verified,
             self._hellos.is_uploading(frame),
-            compute_grant_age(frame, self.newest_granted_frame),
             self.extra_header_bytes > 0,
         )
         return [(node, seal_hello(self._boots[0].key, hello, node))]

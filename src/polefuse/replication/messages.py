@@ -117,6 +117,7 @@ class HistoryRequest(_Message, frozen=True, tag=18):
     start: int
     stop: int
     max_bytes: int
+    accepts_proof: bool = False  # A vote that proves the outcome of start may answer.
 
 
 class HistoryReply(_Message, frozen=True, tag=12):

@@ -9,7 +9,7 @@ from polefuse.constants import FRAME_PERIOD_NS, PLAN_LEAD_FRAMES
 from polefuse.replication import messages
 from polefuse.replication.checkpoints import build_checkpoint, load_records
 from polefuse.replication.clock.timeline import Timeline
-from polefuse.replication.clock.timing import DISTANT_ROUND_TRIP_NS, FrameTiming
+from polefuse.replication.clock.timing import FrameTiming
 from polefuse.replication.consensus.acceptor import Acceptor
 from polefuse.replication.consensus.commits import CommitReceiver
 from polefuse.replication.consensus.decision_stream import DecisionStream
@@ -123,6 +123,7 @@ class Replica:
             losses,
             site_first_frame,
         )
+        self._timing = timing = FrameTiming(membership, worker_load)
         self._proposer = proposer = Proposer(
             timeline,
             membership,
@@ -131,13 +132,11 @@ class Replica:
             learner.damaged,
             losses,
             self._overloads,
-            self._accept_locally,
+            acceptor,
+            timing,
             self._learn_span,
-            acceptor.find_voters,
-            acceptor.list_seals,
             reconfigurer.get_next_epoch,
         )
-        self._timing = timing = FrameTiming(membership, worker_load)
         self._outages = OutageFiller(timeline, membership, learner, proposer)
         self._ownership = ownership = Ownership(timeline, membership, outbox, timing, worker_load)
         self._breaker = breaker = CircuitBreaker(timeline, membership, timing)
@@ -158,7 +157,9 @@ class Replica:
             epoch_log,
             retention,
         )
-        self._sources = sources = HistorySources(timeline, membership, outbox, fence, learner)
+        self._sources = sources = HistorySources(
+            timeline, membership, outbox, fence, learner, acceptor, convert_outage
+        )
         self._reader = Reader(
             timeline, membership, outbox, fence, learner, sources, losses, retention
         )
@@ -540,16 +541,10 @@ class Replica:
         self._proposer.receive_reject(node, message)
         self._takeovers.observe_reject(message.start)
 
-    def _accept_locally(self, message: messages.Accept) -> bool:
-        # A near peer loses little if the proposer's vote waits for the wake-up by that peer's.
-        is_deferrable = self._timing.nearest_round_trip_ns < DISTANT_ROUND_TRIP_NS // 4
-        return self._acceptor.receive_accept(self.identity.node, message, is_deferrable)
-
     def _receive_accept(self, node: int, message: messages.Accept) -> None:
+        self._acceptor.receive_accept(node, message)
         if node == self.identity.node:
-            self._accept_locally(message)
             return
-        self._acceptor.receive_accept(node, message, is_deferrable=False)
         self._observe_request(message.span.start, message.ballot, phase=2)
         self._commits.observe_accept(message)
         if self._proposer.rounds:

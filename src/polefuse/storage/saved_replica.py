@@ -1,7 +1,9 @@
 """Reads a replica's directory from outside the replica."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from polefuse.storage.file_system import LocalFileSystem
 from polefuse.storage.frame_set import FrameSet
@@ -61,10 +63,21 @@ class SavedReplica:
         for frame in self.logged_entries:
             self.known.add_range(frame, frame + 1)
 
-    def add_proven_results(self) -> None:
-        """Count as known the newest results that a vote proves, although no manifest lists them."""
-        for span in (vote.span for vote in self.votes if vote.has_proven_result):
-            if span.start not in self.known:
+    def add_proven_results(self, peer_votes: Sequence[AcceptRecord]) -> None:
+        """Count as known the newest results that votes prove, although no manifest lists them.
+
+        peer_votes are those of other nodes.
+        """
+        witnessed = {
+            (ballot, vote.span) for vote in peer_votes for ballot in vote.list_witnessed_ballots()
+        }
+        for vote in self.votes:
+            span, ballots = vote.span, vote.list_witnessed_ballots()
+            is_proven = vote.is_proven or any((item, span) in witnessed for item in ballots)
+            if (
+                replace(vote, is_proven=is_proven).has_proven_result
+                and span.start not in self.known
+            ):
                 self.logged_entries[span.start] = HistoryEntry(
                     span.start, span.stop, span.value.outcome
                 )

@@ -27,12 +27,13 @@ _LEGACY_TYPE: Final = (LEGACY_POLE_PROTOCOL_VERSION + _VERSION_BIAS) << _VERSION
 _TYPES: Final = (_TYPE, _LEGACY_TYPE)
 _VERIFIED_FLAG, _UPLOADING_FLAG, _IPV6_FLAG = 1, 2, 0x40
 _TYPE_MASK: Final = ~(_VERIFIED_FLAG | _UPLOADING_FLAG | _IPV6_FLAG)
-_POLE_BYTES, _FRAME_BYTES, _AGE_BYTES, _TAG_BYTES = 3, 5, 3, 13
+# The reserved bytes are authenticated and ignored. Poles of release 0.3.0 and earlier fill them.
+_POLE_BYTES, _FRAME_BYTES, _RESERVED_BYTES, _TAG_BYTES = 3, 5, 3, 13
 _HEADER: Final = struct.Struct(
-    f">B{_POLE_BYTES}s{_FRAME_BYTES}s{_AGE_BYTES}sq{BUNDLE_FINGERPRINT_BYTES}s"
+    f">B{_POLE_BYTES}s{_FRAME_BYTES}s{_RESERVED_BYTES}xq{BUNDLE_FINGERPRINT_BYTES}s"
 )
 # The nonce holds every field that varies within a boot, so equal nonces mean equal datagrams.
-_NONCE: Final = struct.Struct(f">{_FRAME_BYTES}s{_AGE_BYTES}sH?B")  # frame, age, node, the flags
+_NONCE: Final = struct.Struct(f">{_FRAME_BYTES + _RESERVED_BYTES}sH?B")  # then node and the flags
 
 assert IP_UDP_HEADER_BYTES + _HEADER.size + _TAG_BYTES == HELLO_WIRE_BYTES <= MAX_HELLO_WIRE_BYTES
 
@@ -46,13 +47,7 @@ class Hello(NamedTuple):
     bundle_fingerprint: bytes  # the first BUNDLE_FINGERPRINT_BYTES of the bundle's hash
     is_clock_verified: bool  # the pole has compared its clock with the service's since it booted
     is_uploading: bool  # the pole is spending grants, so the hello only keeps a path open
-    grant_age: int = 0  # see compute_grant_age
     uses_ipv6: bool = False  # the pole counts the longer header against its grants
-
-
-def compute_grant_age(frame: int, granted_frame: int) -> int:
-    """Return the frames since the newest granted one; 0 unless that is 1 frame to 19 days ago."""
-    return age if 0 < (age := frame - granted_frame) < 256**_AGE_BYTES else 0
 
 
 def compute_bundle_tag(bundle_hash: str) -> int:
@@ -75,30 +70,33 @@ def compute_hello_bytes(
 def seal_hello(key: PoleKey, hello: Hello, node: int) -> bytes:
     """Return the datagram of hello, which is valid only at node."""
     frame = hello.frame.to_bytes(_FRAME_BYTES, signed=True)
-    age = hello.grant_age.to_bytes(_AGE_BYTES)
     flags = hello.is_clock_verified * _VERIFIED_FLAG | hello.is_uploading * _UPLOADING_FLAG
     flags |= hello.uses_ipv6 * _IPV6_FLAG
     header = _HEADER.pack(
         (_LEGACY_TYPE if key.is_legacy_boot(hello.boot_id) else _TYPE) | flags,
         hello.pole.to_bytes(_POLE_BYTES),
         frame,
-        age,
         hello.boot_id,
         hello.bundle_fingerprint,
     )
-    nonce = _NONCE.pack(frame, age, node, hello.is_clock_verified, flags >> 1)
-    return header + key.get_hello_cipher(hello.boot_id).encrypt(nonce, b"", header)[:_TAG_BYTES]
+    return header + _compute_tag(key, header, hello, node)
+
+
+def _compute_tag(key: PoleKey, header: bytes, hello: Hello, node: int) -> bytes:
+    flags = header[0] & ~_TYPE_MASK
+    nonce = _NONCE.pack(header[1 + _POLE_BYTES :], node, hello.is_clock_verified, flags >> 1)
+    return key.get_hello_cipher(hello.boot_id).encrypt(nonce, b"", header)[:_TAG_BYTES]
 
 
 def parse_hello(datagram: bytes) -> Hello | None:
     """Return the unauthenticated content of datagram, or None if it is not a hello."""
     if len(datagram) != _HEADER.size + _TAG_BYTES or datagram[0] & _TYPE_MASK not in _TYPES:
         return None
-    first_byte, pole, frame, age, boot_id, fingerprint = _HEADER.unpack_from(datagram)
+    first_byte, pole, frame, boot_id, fingerprint = _HEADER.unpack_from(datagram)
     frame = int.from_bytes(frame, signed=True)
     flags = first_byte & _VERIFIED_FLAG != 0, first_byte & _UPLOADING_FLAG != 0
-    pole, age, uses_ipv6 = int.from_bytes(pole), int.from_bytes(age), first_byte & _IPV6_FLAG != 0
-    return Hello(pole, frame, boot_id, fingerprint, *flags, age, uses_ipv6)
+    uses_ipv6 = first_byte & _IPV6_FLAG != 0
+    return Hello(int.from_bytes(pole), frame, boot_id, fingerprint, *flags, uses_ipv6)
 
 
 def parse_foreign_hello(datagram: bytes) -> tuple[int, int] | None:
@@ -114,4 +112,7 @@ def parse_foreign_hello(datagram: bytes) -> tuple[int, int] | None:
 
 def verify_hello(key: PoleKey, datagram: bytes, hello: Hello, node: int) -> bool:
     """Return whether datagram, which parsed to hello, is authentic and was sent to node."""
-    return hmac.compare_digest(datagram, seal_hello(key, hello, node))
+    header, tag = datagram[: _HEADER.size], datagram[_HEADER.size :]
+    is_legacy = header[0] & _TYPE_MASK == _LEGACY_TYPE
+    is_authentic = hmac.compare_digest(tag, _compute_tag(key, header, hello, node))
+    return is_authentic and is_legacy == key.is_legacy_boot(hello.boot_id)

@@ -32,6 +32,7 @@ from tests.support.replication.scripted_schedules import (
     LOSSY_NETWORK,
     OUTAGE_OF_FORMER_MEMBERS,
     POWER_FAILURE_AFTER_CHECKPOINT,
+    POWER_FAILURE_WITH_LOST_DISK,
     QUORUM_WITH_LOST_DISK,
     build_bulk_replacement,
     build_fault,
@@ -205,6 +206,12 @@ PLANTED_FAULTS = {
         "return decisions * 2",
         "check_stream_order",
     ),
+    "stream skips a frame that is learned out of order": PlantedFault(
+        DecisionStream.take_decisions,
+        "self.is_left_to_transfer(frame)",
+        "True",
+        "check_stream_gaps",
+    ),
     "unknown frames read as future": PlantedFault(
         Reader._continue_read,
         "ReadStatus.UNKNOWN",
@@ -232,6 +239,13 @@ PLANTED_FAULTS = {
         "if False and",
         "check_lost_frames",
         first_index=24,
+    ),
+    "a near proposer writes its vote first": PlantedFault(
+        Proposer._accept_locally,
+        "self._timing.may_hold_votes",
+        "False",
+        "check_lost_frames",
+        POWER_FAILURE_WITH_LOST_DISK,
     ),
     "no history copy": PlantedFault(
         HistoryCopier.request_entries, "if not offers or", "if True or", "check_convergence"

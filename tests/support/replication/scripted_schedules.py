@@ -97,3 +97,13 @@ FORGOTTEN_EPOCH = Schedule(
     (build_change(4, (0, 1, 2)),),
     is_single_fault=False,
 )
+
+
+POWER_FAILURE_WITH_LOST_DISK = Schedule(
+    0,
+    (
+        *(build_fault(4, 1, FaultKind.CRASH, node) for node in (0, 1)),
+        build_fault(4, 1, FaultKind.CRASH, 2, disk=DiskState.EMPTY),
+    ),
+    is_single_fault=False,
+)

@@ -54,6 +54,15 @@ class FrameTiming:
         return self._median_ns - self.farthest_round_trip_ns
 
     @property
+    def are_members_near(self) -> bool:
+        return self.farthest_round_trip_ns <= DISTANT_ROUND_TRIP_NS
+
+    @property
+    def may_hold_votes(self) -> bool:
+        """Whether a proposer has the time to write its vote after a peer's."""
+        return self.are_members_near and not self._load.has_failover_queues
+
+    @property
     def are_peers_distant(self) -> bool:
         """Whether the other two members are far from each other, but within the limit."""
         round_trip_ns = 2 * self._circuit_ns - sum(self.round_trips_ns.values())
@@ -144,7 +153,7 @@ class FrameTiming:
     def compute_hedge_delay_ns(self, offset_ns: int) -> int:
         """Return the time from an owner's proposal at offset_ns until it asks the third member."""
         delay_ns = 0
-        if self.farthest_round_trip_ns <= DISTANT_ROUND_TRIP_NS:
+        if self.are_members_near:
             delay_ns = max(self._high_ns, self.farthest_round_trip_ns + _MIN_WORK_NS)
         if self.is_shedding_with_slack:  # A third vote adds load, so it waits for latest_ns.
             latest_ns = self.latest_proposal_offset_ns - 2 * max(self.work_ns, 0)
@@ -153,4 +162,6 @@ class FrameTiming:
 
     def _is_standby_awaited(self, owner_node: int, standby_node: int) -> bool:
         """The third member learns a takeover first, but subscribers do not follow the last one."""
+        if self.may_hold_votes:  # The standby's own vote is the last.
+            return True
         return {owner_node, standby_node} == {*self._membership.epochs.get_members(MAX_FRAME)[:-1]}

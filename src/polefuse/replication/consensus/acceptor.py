@@ -67,6 +67,7 @@ class Acceptor:
         self._losses = losses
         self._overloads = overloads
         self._votes: list[_Vote] = []
+        self._held_records: dict[int, AcceptRecord] = {}  # by start: votes that are not written
         self._vote_stop = 0  # No vote covers this frame or a later one.
         self._sealed_frame: int | None = None
         self._sealed_members: tuple[int, ...] = ()
@@ -101,12 +102,19 @@ class Acceptor:
             if isinstance(record, AcceptRecord) and self._is_recoverable(record)
         ]
 
+    def find_proven_outcome(self, frame: int) -> bytes | None:
+        """Return the outcome of frame if a vote proves that it can have no other."""
+        for start, stop, _, record in self._votes:
+            if start <= frame < stop and isinstance(record, AcceptRecord) and record.is_proven:
+                return record.span.value.outcome or None
+        return None
+
     def has_accepted(self, span: Span) -> bool:
-        """Return whether the newest vote on the single frame of span holds its value."""
+        """Return whether the newest vote on the single frame of span is written, with its value."""
         if span.start < self._vote_stop and span.stop == span.start + 1:
             for start, _, _, record in reversed(self._votes):
                 if start == span.start and isinstance(record, AcceptRecord):
-                    return record.span == span
+                    return record.span == span and record is not self._held_records.get(start)
         return False
 
     def get_sealed_frame(self) -> int | None:
@@ -156,17 +164,18 @@ class Acceptor:
             witness_frame = stop if is_damaged else self._fence.witness_frame
             process = self._membership.identity.incarnation, witness_frame
             reply = Promise(message.ballot, start, weight, accepted, losses, *ranges, *process)
-            self._cast_vote((node,), vote, reply, is_deferrable=False)
+            self._cast_vote((node,), vote, reply)
 
-    def receive_accept(self, node: int, message: Accept, is_deferrable: bool) -> bool:
+    def receive_accept(self, node: int, message: Accept, has_witness: bool = False) -> bool:
         """Accept a value, and return whether as a witness of its frames.
 
-        With is_deferrable, the vote may wait for this replica's next input.
+        has_witness states that another witness has accepted message, which is this replica's own.
         """
         ballot, span = message.ballot, message.span
         incarnation = self._membership.identity.incarnation
         is_witness = span.start >= self._fence.witness_frame
-        vote = span.start, span.stop, ballot, self._build_record(node, message, is_witness)
+        has_witness |= message.is_witnessed and node != self._membership.node
+        vote = span.start, span.stop, ballot, self._build_record(message, is_witness, has_witness)
         # An earlier process may have promised a higher ballot since phase 1 of this one.
         may_accept = is_witness or incarnation in message.promised_incarnations
         if not (self._admit_vote(node, vote, message) and may_accept):
@@ -174,8 +183,22 @@ class Acceptor:
         weight = compute_vote_weight(span.start, self._fence.frame)
         reply = Accepted(ballot, span.start, weight, incarnation, self._losses.reported_record)
         nodes = tuple({*message.learners, self._membership.node}) if message.learners else (node,)
-        self._cast_vote(nodes, vote, reply, is_deferrable)
+        self._cast_vote(nodes, vote, reply)
+        self._held_records.pop(span.start, None)
         return is_witness
+
+    def hold_vote(self, message: Accept) -> bool:
+        """Accept this witness's own message only in memory, and return whether it may.
+
+        Promises report the vote, but it counts only once receive_accept has written it.
+        """
+        span = message.span
+        record = self._build_record(message, is_witness=True, has_witness=False)
+        vote = span.start, span.stop, message.ballot, record
+        if is_admitted := self._admit_vote(self._membership.node, vote, message):
+            self._add_vote(vote)
+            self._held_records[span.start] = record
+        return is_admitted
 
     def receive_seal(self, node: int, message: Seal) -> None:
         """Promise to vote in the possible new epoch only jointly until its frame is decided."""
@@ -209,6 +232,9 @@ class Acceptor:
             for vote in self._votes
             if not stored.covers(*vote[:2]) or self._is_recoverable(vote[3])
         ]
+        self._held_records = {
+            start: record for start, record in self._held_records.items() if start not in stored
+        }
         promises = [record for *_, record in self._votes if isinstance(record, PromiseRecord)]
         if len(promises) > _MAX_PROMISE_COUNT:
             # Promising more frames at a higher ballot is always safe.
@@ -216,16 +242,15 @@ class Acceptor:
             ballot, start = max(vote.ballot for vote in oldest), min(vote.start for vote in oldest)
             self._add_vote(_build_vote(PromiseRecord(ballot, start, oldest[-1].stop)))
 
-    def _build_record(self, node: int, message: Accept, is_witness: bool) -> AcceptRecord:
+    def _build_record(self, message: Accept, is_witness: bool, has_witness: bool) -> AcceptRecord:
         """Return the vote for message, with the evidence of the vote that it supersedes."""
-        span, own_node = message.span, self._membership.node
+        span = message.span
         ballots: tuple[Ballot, ...] = ()
         is_proven = (
             is_witness
-            and message.is_witnessed
-            and node != own_node
+            and has_witness
             and not message.sealed_groups
-            and own_node in self._membership.epochs.get_members(span.start)
+            and self._membership.node in self._membership.epochs.get_members(span.start)
         )
         for *_, record in self._votes if span.start < self._vote_stop else ():
             if isinstance(record, AcceptRecord) and record.span == span:
@@ -291,17 +316,16 @@ class Acceptor:
         sealed_frame = self.get_sealed_frame()
         return sealed_frame is not None and frame >= sealed_frame + EPOCH_LEAD_FRAMES
 
-    def _cast_vote(
-        self, nodes: tuple[int, ...], vote: _Vote, reply: Message, is_deferrable: bool
-    ) -> None:
+    def _cast_vote(self, nodes: tuple[int, ...], vote: _Vote, reply: Message) -> None:
         start, stop, ballot, record = vote
         if self._learner.stored.overlaps(start, stop):
             fail_invariant(f"{ballot} gets a vote on frame {start}, which could be decided twice")
-        if start < self._vote_stop and vote in self._votes:
-            self._writer.write_vote([], nodes, reply, is_deferrable)
+        is_held = bool(self._held_records) and record == self._held_records.get(start)
+        if start < self._vote_stop and vote in self._votes and not is_held:
+            self._writer.write_vote([], nodes, reply)
         else:
             self._add_vote(vote)
-            self._writer.write_vote([record], nodes, reply, is_deferrable)
+            self._writer.write_vote([record], nodes, reply)
 
     def _add_vote(self, vote: _Vote) -> None:
         start, stop, _, _ = vote

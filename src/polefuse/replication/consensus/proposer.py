@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.clock.timing import FrameTiming
+from polefuse.replication.consensus.acceptor import Acceptor
 from polefuse.replication.consensus.value_selection import select_values
 from polefuse.replication.consensus.voters import UNFENCED_WEIGHT, Voters, compute_vote_weight
 from polefuse.replication.interface import ProposalRequest
@@ -32,7 +34,7 @@ from polefuse.replication.outbox import Outbox
 from polefuse.replication.recovery.disk_losses import DiskLosses
 from polefuse.replication.recovery.fence import Fence
 from polefuse.storage.frame_set import FrameSet
-from polefuse.storage.requests import LossRecord, SealRecord
+from polefuse.storage.requests import LossRecord
 from polefuse.storage.values import (
     OWNER_BALLOT_NUMBER,
     Ballot,
@@ -60,12 +62,14 @@ class _Round(msgspec.Struct, gc=False):
     losses: dict[int, LossRecord] = msgspec.field(default_factory=dict)
     is_restoration: bool = False  # Phase 1 has treated the frames as uncertain.
     awaits_proposal: bool = False  # Phase 1 has ruled out an earlier value.
+    is_vote_held: bool = False  # This replica has accepted request only in memory.
 
 
 class Proposer:
     """proposals holds the application's values for undecided frames, for use in later rounds.
 
-    accept_locally passes an Accept to this replica's Acceptor, and returns its result.
+    Among near members, the proposer writes its vote only after a peer's. Both votes then prove the
+    value, so either disk keeps the result: see journal/proposer-writes-last.md.
     """
 
     def __init__(
@@ -77,10 +81,9 @@ class Proposer:
         damaged: FrameSet,
         losses: DiskLosses,
         overloads: OverloadRecord,
-        accept_locally: Callable[[Accept], bool],
+        acceptor: Acceptor,
+        timing: FrameTiming,
         learn_span: Callable[[Span], None],
-        find_voters: Callable[[Epoch], Voters],
-        list_seals: Callable[[], list[SealRecord]],
         get_next_epoch: Callable[[int], Epoch | None],
     ) -> None:
         self.proposals: dict[int, Value] = {}
@@ -92,10 +95,9 @@ class Proposer:
         self._fence = fence
         self._damaged = damaged
         self._overloads = overloads
-        self._accept_locally = accept_locally
+        self._acceptor = acceptor
+        self._timing = timing
         self._learn_span = learn_span
-        self._find_epoch_voters = find_voters
-        self._list_seals = list_seals
         self._get_next_epoch = get_next_epoch
         self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *membership.identity)
         self._ballot_number = OWNER_BALLOT_NUMBER
@@ -190,8 +192,17 @@ class Proposer:
         """Count a vote, and announce the decision on a quorum."""
         round_ = self._find_round(message.ballot, message.start)
         request = round_ and round_.request
-        if round_ and isinstance(request, Accept) and self._count_vote(round_, node, message):
+        if not (round_ and isinstance(request, Accept)):
+            return
+        if self._count_vote(round_, node, message):
             self._announce_decision(round_, request)
+        elif round_.is_vote_held:
+            own_node, weights = self._membership.node, round_.weights
+            if round_.voters.is_quorum({**weights, own_node: UNFENCED_WEIGHT}):
+                round_.is_vote_held = False
+                self._acceptor.receive_accept(
+                    own_node, request, UNFENCED_WEIGHT in weights.values()
+                )
 
     def receive_reject(self, _node: int, message: Reject) -> None:
         """End a preempted round shortly: the other two votes may still complete it."""
@@ -214,14 +225,14 @@ class Proposer:
 
     def _find_voters(self, epoch: Epoch, frame: int) -> Voters:
         """Return the voters of frame, which are joint if an earlier sealed frame has no quorum."""
-        voters, members = self._find_epoch_voters(epoch), epoch.configuration.members
+        voters, members = self._acceptor.find_voters(epoch), epoch.configuration.members
         absent_nodes = self.losses.absent_nodes.intersection(members)
         if len(absent_nodes) == 1 and voters.members == members:
             # The other two imply the fenced vote that it would cast with an empty disk.
             voters = Voters(tuple(node for node in members if node not in absent_nodes), ())
         groups = {
             seal.members
-            for seal in self._list_seals()
+            for seal in self._acceptor.list_seals()
             if seal.frame < frame
             and not self.has_quorum(seal.frame)
             # Two lost disks may have forgotten the successor of the sealed epoch.
@@ -307,12 +318,26 @@ class Proposer:
             self.rounds[round_.start] = round_
             if isinstance(round_.request, Accept):
                 nodes = [node for node in nodes if node != self._membership.node]
-                if self._accept_locally(round_.request):
+                if self._accept_locally(round_, round_.request):
                     round_.request = replace(round_.request, is_witnessed=True)
             self._send_request(round_, nodes)
 
+    def _accept_locally(self, round_: _Round, request: Accept) -> bool:
+        """Accept request before any peer can, and return whether as a witness."""
+        if (
+            self._timing.may_hold_votes
+            and round_.start > self._fence.frame
+            and request.span.value.author is not None
+            and round_.voters == Voters(round_.epoch.configuration.members)
+        ):
+            round_.is_vote_held = self._acceptor.hold_vote(request)
+            return round_.is_vote_held
+        return self._acceptor.receive_accept(self._membership.node, request)
+
     def _retransmit_request(self, round_: _Round) -> None:
         nodes = {*round_.voters.nodes} - round_.weights.keys()
+        if round_.is_vote_held:
+            nodes.discard(self._membership.node)
         if not round_.retransmit_count and isinstance(round_.request, Accept):
             nodes = nodes.difference(round_.request.learners) or nodes
             weight = round_.weights.get(self._membership.node)

@@ -115,7 +115,7 @@ class Reader:
         self.deadline_ns = min(self.deadline_ns, read.deadline_ns)
         callback = functools.partial(self._receive_entries, read, node)
         stop = MAX_FRAME if read.seeks_loss_end else read.stop
-        self._sources.fetch_entries(node, read.start, stop, callback)
+        self._sources.fetch_entries(node, read.start, stop, callback, accepts_proof=True)
 
     def _receive_entries(self, read: _Read, node: int, entries: list[HistoryEntry]) -> None:
         if read not in self._reads:

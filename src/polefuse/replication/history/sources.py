@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.consensus.acceptor import Acceptor
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.limits import MAX_PEER_READ_BYTES, MAX_PENDING_DISK_READS, READ_TIMEOUT_NS
 from polefuse.replication.membership.group_view import Membership
@@ -34,6 +35,8 @@ class HistorySources:
         outbox: Outbox,
         fence: Fence,
         learner: Learner,
+        acceptor: Acceptor,
+        convert_outage: Callable[[bytes], bytes],
     ) -> None:
         self.corrupt_record_count = 0
         self.read_error: str | None = None  # of the latest read, or of a misplaced file
@@ -42,6 +45,8 @@ class HistorySources:
         self._outbox = outbox
         self._fence = fence
         self._learner = learner
+        self._acceptor = acceptor
+        self._convert_outage = convert_outage
         self._read_ids = itertools.count()
         self._disk_callbacks: dict[int, EntriesCallback] = {}
         self._peer_fetches: dict[int, _PeerFetch] = {}
@@ -55,23 +60,26 @@ class HistorySources:
         callback: EntriesCallback,
         max_bytes: int = MAX_READ_BYTES,
         is_deferrable: bool = False,
+        accepts_proof: bool = False,
     ) -> None:
         """Ask node for [start, stop). callback is not called if node does not answer.
 
-        is_deferrable applies if node is this replica.
+        is_deferrable applies if node is this replica. With accepts_proof, the answer may be an
+        outcome that no round has yet decided again after a restart, and must not be stored.
         """
         read_id = next(self._read_ids)
         if node != self._membership.node:
             expiry_ns = self._timeline.now.monotonic_ns + READ_TIMEOUT_NS
             self._peer_fetches[read_id] = _PeerFetch(start, expiry_ns, callback)
-            message = HistoryRequest(read_id, start, stop, min(max_bytes, MAX_PEER_READ_BYTES))
+            max_bytes = min(max_bytes, MAX_PEER_READ_BYTES)
+            message = HistoryRequest(read_id, start, stop, max_bytes, accepts_proof)
             self._outbox.send_message((node,), message, is_bulk=True)
         elif entries := self._read_cache(start, stop, max_bytes):
             callback(entries)
         elif self._is_on_disk(start) and len(self._disk_callbacks) < MAX_PENDING_DISK_READS:
             self._read_disk(ReadHistory(read_id, start, stop, max_bytes, is_deferrable), callback)
         else:
-            callback([])
+            callback(self._read_proof(start) if accepts_proof else [])
 
     def recover_entries(self, start: int, stop: int, callback: EntriesCallback) -> None:
         """Search the local files for frames that the manifest lacks, one request at a time."""
@@ -121,8 +129,9 @@ class HistorySources:
         """Count the recovered entries as served, since the manifest lacks that fact too."""
         epochs = self._membership.epochs
         # See Membership.get_outage_outcome.
-        unserved = {LOST_OUTCOME, *(item.configuration.outage_outcome for item in epochs.items)}
-        unserved.update(epochs.build_outage(item.configuration) for item in epochs.items)
+        outages = {item.configuration.outage_outcome for item in epochs.items}
+        outages.update(epochs.build_outage(item.configuration) for item in epochs.items)
+        unserved = {LOST_OUTCOME, *outages, *map(self._convert_outage, filter(None, outages))}
         for entry in entries:
             if epochs.get_epoch(entry.start) and entry.outcome not in unserved:
                 self._learner.service.frames.add_range(entry.start, entry.stop)
@@ -136,7 +145,12 @@ class HistorySources:
             self._outbox.send_message((node,), reply, is_bulk=True)
 
         self.fetch_entries(
-            self._membership.node, message.start, message.stop, send_reply, message.max_bytes
+            self._membership.node,
+            message.start,
+            message.stop,
+            send_reply,
+            message.max_bytes,
+            accepts_proof=message.accepts_proof,
         )
 
     def receive_reply(self, _node: int, message: HistoryReply) -> None:
@@ -161,6 +175,12 @@ class HistorySources:
 
     def _is_on_disk(self, frame: int) -> bool:
         return frame >= self._learner.expiry_frame and frame in self._learner.stored
+
+    def _read_proof(self, frame: int) -> list[HistoryEntry]:
+        """Two restarted members are no quorum, but no round could give frame another outcome."""
+        is_live = frame >= self._timeline.get_first_live_frame()
+        outcome = None if is_live else self._acceptor.find_proven_outcome(frame)
+        return [] if outcome is None else [HistoryEntry(frame, frame + 1, outcome)]
 
     def _read_cache(self, start: int, stop: int, max_bytes: int) -> list[HistoryEntry]:
         entries = []

@@ -124,10 +124,6 @@ class Membership:
         oldest_ns = self._timeline.now.monotonic_ns - PEER_TIMEOUT_NS
         return [node for node, peer in self.peers.items() if peer.received_ns > oldest_ns]
 
-    def list_reachable_summaries(self) -> list[Summary]:
-        """Return the summaries of the reachable peers, whichever epochs they know."""
-        return [self.peers[node].summary for node in self.list_reachable_peers()]
-
     def get_current_summaries(self) -> dict[int, Summary]:
         """Return the summaries of the reachable peers that know the same epochs."""
         oldest_ns = self._timeline.now.monotonic_ns - PEER_TIMEOUT_NS
@@ -216,6 +212,7 @@ class MutableMembership(Membership):
         return (
             peer is not None
             and peer.is_fresh
+            and self.is_reachable(node)
             and peer.summary.incarnation != message.summary.incarnation
             and message.echo is not None
             and message.echo.incarnation != self.identity.incarnation

@@ -13,6 +13,7 @@ class NodeAssignment(NamedTuple):
     content: bytes  # of the configuration file
     sectors: list[Sector]  # with a current or a retiring replica on the node
     site: Site
+    node: int
 
 
 def read_assignment(data_path: Path) -> NodeAssignment | None:
@@ -29,4 +30,4 @@ def read_assignment(data_path: Path) -> NodeAssignment | None:
         for sector in stored.configuration.site.sectors
         if any(replica.node == stored.node for replica in sector.replicas + sector.retiring)
     ]
-    return NodeAssignment(content, sectors, stored.configuration.site)
+    return NodeAssignment(content, sectors, stored.configuration.site, stored.node)

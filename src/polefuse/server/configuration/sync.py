@@ -44,6 +44,8 @@ _OFFER_LIFETIME_S: Final = 20.0
 _SITE_CHECK_LEASE_S: Final = 0.5
 _SITE_CHECK_TIMEOUT_S: Final = 2.0
 _SITE_CHECK_STAGGER_S: Final = 0.02  # between its requests, each of which may need a handshake
+# OpenSSL's X509_V_ERR codes for a certificate whose issuer is unknown, or only has a known name.
+_UNKNOWN_AUTHORITY_CODES: Final = (7, 19, 20)
 _REQUEST_TIMEOUT: Final = aiohttp.ClientTimeout(total=30, sock_connect=1, sock_read=2)
 
 
@@ -88,6 +90,8 @@ class ConfigurationSynchronizer:
         # By node ID, the monotonic time at which a poll last fetched an unadopted document.
         self._offer_times_s: dict[int, float] = {}
         self._conflicting_ids: set[int] = set()  # of the nodes on another branch
+        self._untrusted_ids: set[int] = set()  # whose latest certificate had an unknown authority
+        self._has_missed_authority = False
         self._decisions: set[ConfigurationVersion] = set()
         # The latest one, with its configuration's checksum and its monotonic expiry time.
         self._site_check: tuple[asyncio.Task[bool], str, float] | None = None
@@ -185,13 +189,31 @@ class ConfigurationSynchronizer:
             await self.poll_nodes()
 
     async def poll_nodes(self) -> None:
-        """Ask several nodes and, if they fail, the rest. Return when one has answered."""
+        """Ask several nodes and, if they fail, the rest. Return when one has answered.
+
+        If none does and one has an unknown authority, the site may have replaced all credentials.
+        """
+        self._untrusted_ids.clear()
+        has_answer = await self._poll_until_answer()
+        is_suspected = self._has_missed_authority or bool(self._untrusted_ids)
+        has_missed_authority = is_suspected and not has_answer
+        if has_missed_authority != self._has_missed_authority:
+            self._has_missed_authority = has_missed_authority
+            self._publish_revision()
+            if has_missed_authority:
+                remedy = "install the site's current files on this node"
+                log_warning(
+                    "peer_authority_unknown", peers=sorted(self._untrusted_ids), remedy=remedy
+                )
+
+    async def _poll_until_answer(self) -> bool:
         chosen = self._choose_nodes()
         for nodes in (chosen, [node for node in self._list_peers() if node not in chosen]):
             requests = [self._start_request(self._poll_node(node)) for node in nodes]
             for request in asyncio.as_completed(requests):
                 if await request:
-                    return
+                    return True
+        return False
 
     async def recover_vote(self) -> None:
         """Offer the supervisor the peers' votes until this node's own vote counts."""
@@ -266,14 +288,19 @@ class ConfigurationSynchronizer:
         self, node: Node, path: str, headers: dict[str, str]
     ) -> tuple[int, bytes]:
         """Return the HTTP status and the body. An unreachable or incompatible node gives 503."""
-        # The resolver raises UnicodeError for some hosts, and the URL parser raises ValueError.
-        with contextlib.suppress(Exception):
+        try:
             async with self._open_response(node, path, headers) as response:
                 problem = describe_incompatibility(response.headers)
                 if not (problem := problem or self._describe_older_generation(response.headers)):
                     self._record_revision(node, response.headers)
                     return response.status, await response.read()
                 log_warning("peer_incompatible", peer=node.id, reason=problem)
+        except aiohttp.ClientConnectorCertificateError as error:
+            if getattr(error.certificate_error, "verify_code", 0) in _UNKNOWN_AUTHORITY_CODES:
+                self._untrusted_ids.add(node.id)
+        # The resolver raises UnicodeError for some hosts, and the URL parser raises ValueError.
+        except Exception:
+            pass
         return HTTPStatus.SERVICE_UNAVAILABLE, b""
 
     def _describe_older_generation(self, headers: Mapping[str, str]) -> str | None:
@@ -299,7 +326,10 @@ class ConfigurationSynchronizer:
 
     def _publish_revision(self) -> None:
         revisions = {node.id: self._access_revisions.get(node.id, 0) for node in self._list_peers()}
-        self._context.peer_access_revision.value = self.select_revision(revisions)
+        revision = self.select_revision(revisions)
+        if self._has_missed_authority:
+            revision = max(revision, self._get_configuration().access.revision + 1)
+        self._context.peer_access_revision.value = revision
 
     def select_revision(self, revisions: Mapping[int, int]) -> int:
         """Return the highest of revisions, by node ID. One on another branch needs two."""

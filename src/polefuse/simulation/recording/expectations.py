@@ -12,7 +12,7 @@ from polefuse.evaluation.records import RecordBuffer
 from polefuse.simulation.event_targets import select_subscribers
 from polefuse.simulation.replay.files import load_recording
 from polefuse.simulation.replay.world import ReplayFrame, World
-from polefuse.simulation.scenario import BaseEvent, KillNode, StallSubscribers
+from polefuse.simulation.scenario import BaseEvent, DegradeLinks, KillNode, StallSubscribers
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.site_history import find_sector
 from polefuse.simulation.world.sector_world import WorldFrame
@@ -22,6 +22,8 @@ _SUBSCRIBER_RECOVERY_NS = SECOND_NS
 _NODE_RECOVERY_NS = 3 * SECOND_NS
 # A new budget or intersection must be in effect this long after its event.
 _SITE_CHANGE_NS = 5 * SECOND_NS
+# Replicas write their votes in parallel above 24 ms, and measure slightly more than is injected.
+_NEAR_ROUND_TRIP_MS = 20
 
 
 def tabulate_truth(world_frame: WorldFrame | ReplayFrame, frame: int) -> dict[str, Columns]:
@@ -157,7 +159,12 @@ def _count_faulty_replicas(
 def _mark_unprovable_frames(
     context: SectorContext, resolved_nodes: Mapping[int, int], offsets_ns: NDArray[np.int64]
 ) -> NDArray[np.bool_]:
-    """Mark the last frames before overlapping kills of two replicas, of which one loses data."""
+    """Mark the last frames before overlapping kills of two distant replicas, if one loses data."""
+    scenario = context.scenario
+    delays_ms = [item.delay_ms for item in scenario.events if isinstance(item, DegradeLinks)]
+    round_trip_ms = np.max(scenario.cluster.zone_round_trip_ms) + 2 * max(delays_ms, default=0)
+    if round_trip_ms < _NEAR_ROUND_TRIP_MS:
+        return np.zeros(len(offsets_ns), np.bool_)
     members = {item.node for item in context.sector.replicas}
     events = ((context.scenario.events[index], node) for index, node in resolved_nodes.items())
     kills = [

@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import Enum
 from random import Random
 from typing import Final
@@ -22,6 +22,7 @@ from polefuse.simulation.schedules.schedule import (
     Fault,
     FaultKind,
     Schedule,
+    draw_distance,
     draw_duration_ns,
 )
 from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME, DataLoss, Reread
@@ -88,7 +89,8 @@ def generate_accident(seed: int) -> Accident:
     # If service moves to three empty disks, only the host records can tell the originals.
     keeps_host_records = seed // len(AccidentKind) % 2 == 0 and kind is AccidentKind.SNAPSHOT
     keeps_host_records |= kind is AccidentKind.UNMOUNTED and count == len(INITIAL_MEMBERS)
-    return draw_accident(rng, seed, dict.fromkeys(nodes, kind), keeps_host_records)
+    accident = draw_accident(rng, seed, dict.fromkeys(nodes, kind), keeps_host_records)
+    return replace(accident, schedule=draw_distance(accident.schedule))
 
 
 def draw_accident(

@@ -6,7 +6,7 @@ from typing import Final
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.clock.group_clock import MAX_STEP_NS
 from polefuse.replication.interface import ReadStatus
-from polefuse.simulation.schedules.schedule import WARM_UP_NS, FaultKind
+from polefuse.simulation.schedules.schedule import INITIAL_MEMBERS, WARM_UP_NS, FaultKind
 from polefuse.simulation.schedules.trace import (
     FIRST_FRAME,
     OUTAGE_OUTCOME,
@@ -18,6 +18,8 @@ from polefuse.simulation.schedules.trace import (
 )
 
 _MANIFEST_DELAY_NS: Final = 1500 * MILLISECOND_NS
+# A restarted node that reaches one peer is fenced for this long.
+_FENCE_NS: Final = 1500 * MILLISECOND_NS
 _MAX_BLANK_FRAMES: Final = 4
 _MAX_BLANK_FRAMES_BY_KIND: Final = {
     FaultKind.LOSE_POLES: 6,
@@ -114,6 +116,18 @@ def check_stream_order(trace: Trace) -> Iterator[str]:
         newest_frames[delivery.incarnation] = delivery.decision.frame
 
 
+def check_stream_gaps(trace: Trace) -> Iterator[str]:
+    """With a single fault, the live streams of the other nodes skip no frame."""
+    schedule, newest_frames = trace.schedule, dict[int, int]()
+    healthy_nodes = {*INITIAL_MEMBERS}.difference(fault.node for fault in schedule.faults)
+    healthy_nodes.intersection_update(*(change.members for change in schedule.changes))
+    for delivery in trace.deliveries if schedule.is_single_fault else ():
+        frame, node = delivery.decision.frame, delivery.node
+        if node in healthy_nodes and newest_frames.get(node, frame) < frame - 1:
+            yield f"{delivery} follows frame {newest_frames[node]}"
+        newest_frames[node] = frame
+
+
 def check_read_statuses(trace: Trace) -> Iterator[str]:
     """No read calls a saved frame missing or expires it early, and every final read succeeds."""
     first_deliveries = index_first_deliveries(trace)
@@ -137,7 +151,8 @@ def check_read_statuses(trace: Trace) -> Iterator[str]:
 def check_lost_frames(trace: Trace) -> Iterator[str]:
     """A frame reads as lost only after a restore or with under two witnesses.
 
-    A delivered result does so only if all that remains of it are its proposers' newest votes.
+    A delivered result does so only if all that remains of it are its proposers' newest votes, and
+    none of those could wait for a peer's.
     """
     first_deliveries = index_first_deliveries(trace)
     for reread in trace.rereads:
@@ -151,10 +166,21 @@ def check_lost_frames(trace: Trace) -> Iterator[str]:
             nodes = list_intact_voters(trace, delivery, losses)
             if {*nodes} - trace.proposers[delivery.decision.outcome]:
                 yield f"the votes of nodes {nodes} prove the result of {reread}"
+            elif any(_must_write_last(trace, node, delivery) for node in nodes):
+                yield f"one of nodes {nodes} has proposed the result of {reread} to near peers"
             elif any(_has_saved_decision(trace, losses, node, frame) for node in nodes):
                 yield f"one of nodes {nodes} has saved the decision of {reread}"
             elif _is_stored(trace, losses, delivery, time_ns):
                 yield f"a history file holds the result of {reread}"
+
+
+def _must_write_last(trace: Trace, node: int, delivery: Delivery) -> bool:
+    """Return whether node is a witness of the frame, and has measured only short round trips."""
+    schedule, capture_ns = trace.schedule, get_capture_ns(delivery.decision.frame)
+    return not (schedule.link_delay_ns or schedule.delay_probability) and not any(
+        item.node == node and capture_ns - _FENCE_NS <= item.time_ns <= delivery.time_ns
+        for item in trace.restarts
+    )
 
 
 def _is_stored(trace: Trace, losses: list[DataLoss], delivery: Delivery, time_ns: int) -> bool:
@@ -245,6 +271,7 @@ CHECKERS: Final[tuple[Callable[[Trace], Iterator[str]], ...]] = (
     check_revisions,
     check_durability,
     check_stream_order,
+    check_stream_gaps,
     check_read_statuses,
     check_lost_frames,
     check_convergence,

@@ -12,6 +12,7 @@ from polefuse.simulation.schedules.schedule import (
     Fault,
     FaultKind,
     Schedule,
+    draw_distance,
     draw_duration_ns,
 )
 
@@ -112,4 +113,4 @@ def generate_compound_accident(seed: int) -> Accident:
     rng = Random(f"compound accident {seed}")
     accident = PATTERNS[seed % len(PATTERNS)](rng, seed)
     schedule = replace(accident.schedule, delay_probability=rng.choice((0.0, 0.2)))
-    return replace(accident, schedule=schedule)
+    return replace(accident, schedule=draw_distance(schedule))

@@ -56,7 +56,7 @@ class Environment:
         if any(_blocks_link(fault, source, destination) for fault in self.active_faults):
             return []
         arrival_ns = self._link_arrivals_ns[source, destination] = max(
-            self.now_ns + int(rng.random() * _MAX_LINK_DELAY_NS),
+            self.now_ns + schedule.link_delay_ns + int(rng.random() * _MAX_LINK_DELAY_NS),
             self._link_arrivals_ns.get((source, destination), 0),
         )
         if self.now_ns >= self._end_ns:

@@ -12,6 +12,8 @@ NODE_COUNT: Final = 5
 INITIAL_MEMBERS: Final = (0, 1, 2)
 # Single-fault schedules start their faults, and their deadline check, after this time.
 WARM_UP_NS: Final = 3 * SECOND_NS // 2
+DISTANT_LINK_DELAY_NS: Final = 15 * MILLISECOND_NS
+_DISTANT_SHARE: Final = 0.25
 _UNLIMITED_RETENTION_FRAMES: Final = 10**9
 
 
@@ -74,6 +76,7 @@ class Schedule:
     loss_probability: float = 0.0
     duplicate_probability: float = 0.0
     delay_probability: float = 0.0  # of an extra delay of up to 3 s, which reorders messages
+    link_delay_ns: int = 0  # added to every message
     input_cost_ns: int = 0  # of each input to a replica, on one core that all nodes share
     outcome_bytes: int = 0  # the size to which outcomes are padded
     retention_frames: int = _UNLIMITED_RETENTION_FRAMES
@@ -95,8 +98,20 @@ def draw_duration_ns(rng: Random, shortest_ms: float, longest_ms: float) -> int:
     return int(MILLISECOND_NS * shortest_ms * (longest_ms / shortest_ms) ** rng.random())
 
 
+def draw_distance(schedule: Schedule) -> Schedule:
+    """Return schedule, for a quarter of the seeds with distant nodes if it has several faults."""
+    is_distant = Random(f"distance {schedule.seed}").random() < _DISTANT_SHARE
+    if schedule.is_single_fault or not is_distant:
+        return schedule
+    return replace(schedule, link_delay_ns=DISTANT_LINK_DELAY_NS)
+
+
 def generate_schedule(seed: int) -> Schedule:
     """Return a single-fault schedule for a third of the seeds, and overlapping faults otherwise."""
+    return draw_distance(_generate_faults(seed))
+
+
+def _generate_faults(seed: int) -> Schedule:
     rng = Random(f"schedule {seed}")
     if rng.randrange(3) == 0:
         return _generate_single_fault(rng, seed)
