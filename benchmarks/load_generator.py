@@ -2,7 +2,8 @@
 
 python -m benchmarks.load_generator [SCENARIO] [--set KEY=VALUE]... [--repeats N]
 
-The generators alternate. Each cell lists the runs' values, per sector and frame.
+Each round plays the generators at the same time, with TLS, since successive runs differ by up to
+30% on a shared host. Each cell lists the rounds' values, per sector and frame.
 """
 
 import argparse
@@ -13,11 +14,13 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
 import pyarrow.parquet as pq
 
+from benchmarks.loopback_tls import build_environment
 from polefuse.constants import FRAMES_PER_SECOND
 
 COMPONENTS = ("world", "poles", "radio", "subscribers", "recorder")
@@ -56,7 +59,10 @@ def measure_run(arguments: list[str]) -> dict[str, float]:
         directory = Path(name)
         command = [sys.executable, "-m", "polefuse", "run", "--output", name, *arguments]
         with psutil.Popen(
-            command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+            command,
+            env=build_environment(directory),
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
         ) as launcher:
             cores = measure_cores(launcher, directory)
         report = json.loads((directory / "report.json").read_text())
@@ -92,8 +98,12 @@ def main() -> None:
     options, arguments = parser.parse_known_args()
     runs: dict[str, list[dict[str, float]]] = {name: [] for name in options.generators}
     for _ in range(options.repeats):
-        for name, results in runs.items():
-            results.append(measure_run([*arguments, f"--set=generator={name}"]))
+        with ThreadPoolExecutor(len(runs)) as executor:
+            commands = ([*arguments, f"--set=generator={name}"] for name in runs)
+            for results, run in zip(
+                runs.values(), executor.map(measure_run, commands), strict=True
+            ):
+                results.append(run)
     print(f"| | {' | '.join(runs)} | Ratio of the means |\n|{'---|' * (len(runs) + 2)}")
     for label in results[0]:
         columns = [[run[label] for run in results] for results in runs.values()]

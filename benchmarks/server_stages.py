@@ -1,6 +1,6 @@
-"""Measure the CPU time of each server stage in a real run, summed over all replicas.
+"""Measure the CPU time of each server stage in a real run with TLS, summed over all replicas.
 
-    python benchmarks/server_stages.py [--set KEY=VALUE]...
+    python -m benchmarks.server_stages [--set KEY=VALUE]...
 
 The nodes load this module through a generated sitecustomize.py, and wrap the functions of STAGES
 in thread CPU timers. A stage excludes the stages that it calls. The calls of the last two rows are
@@ -23,6 +23,8 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.loopback_tls import build_environment
+
 DURATION_S = 10
 WARM_UP_S = 4
 RESULTS_PER_FRAME = 25
@@ -30,18 +32,18 @@ REPLICA_COUNT = 3
 LOOP_STAGE = "event loop, HTTP"
 THREAD_STAGE = "disk threads"
 STAGES = {
-    "receive datagrams": ["server.pole_socket:PoleSocket.receive_batch"],
-    "decrypt, check grants": ["server.sector.ingest:Ingest.process_datagrams"],
-    "hellos": ["server.sector.ingest:Ingest._receive_hello"],
-    "parse uploads": ["server.sector.collection:parse_upload_log"],
-    "relay": ["server.sector.replica:SectorReplica._receive_relay"],
-    "close rule": ["server.sector.pipeline:SectorPipeline.is_nearly_complete"],
-    "dequantize, token head": ["server.sector.bundles:decode_measurements"],
+    "receive datagrams": ["server.network.pole_socket:PoleSocket.receive_batch"],
+    "decrypt, check grants": ["sector.ingest:Ingest.process_datagrams"],
+    "hellos": ["sector.ingest:Ingest._receive_hello"],
+    "parse uploads": ["sector.collection:parse_upload_log"],
+    "relay": ["sector.replica:SectorReplica._receive_relay"],
+    "close rule": ["sector.pipeline:SectorPipeline.is_nearly_complete"],
+    "dequantize, token head": ["sector.bundles:decode_measurements"],
     "fuse": ["fusion.sector_fusion:SectorFusion.fuse_frame"],
-    "batch, pack outcome": ["server.sector.pipeline:SectorPipeline.fuse_frame"],
+    "batch, pack outcome": ["sector.pipeline:SectorPipeline.fuse_frame"],
     "planner: observe": ["planner.sector_planner:SectorPlanner.observe_frame"],
     "planner: plan": ["planner.sector_planner:SectorPlanner.plan_frame"],
-    "pack plan, propose": ["server.sector.proposer:FrameProposer.handle_deadline"],
+    "pack plan, propose": ["sector.proposer:FrameProposer.handle_deadline"],
     "register": [
         f"replication.replica:Replica.{name}"
         for name in (
@@ -52,22 +54,29 @@ STAGES = {
             "read_outcomes",
         )
     ],
-    "apply decision": ["server.sector.replica:SectorReplica._apply_decision"],
-    "seal grants": ["server.sector.downlink:Downlink.queue_grants"],
-    "send datagrams": ["server.pole_socket:PoleSocket.send_batch"],
-    "send to peers": ["server.peer_links:PeerLinks.flush_messages"],
-    "receive from peers": ["server.peer_socket:PeerSocket.read_buffers"],
+    "apply decision": ["sector.replica:SectorReplica._apply_decision"],
+    "seal grants": ["sector.downlink:Downlink.queue_grants"],
+    "send datagrams": ["server.network.pole_socket:PoleSocket.send_batch"],
+    "send to peers": ["server.network.peer_links:PeerLinks.flush_messages"],
+    "receive from peers": ["server.network.peer_socket:PeerSocket.read_buffers"],
     "render events": [
         "server.api.live_subscriber:render_events",
         "server.api.live_subscriber:split_outcome",
     ],
     "send events": ["server.api.live_feed:LiveFeed.publish_outcome"],
-    "dispatch": ["server.sector_driver:SectorDriver._run_step"],
-    "scheduler, start disk threads": [
-        "server.scheduler:Scheduler._run_timers",
-        "server.scheduler:Scheduler.finish_inputs",
+    "dispatch": ["server.runtime.sector_driver:SectorDriver._run_step"],
+    "scheduler": [
+        "server.runtime.scheduler:Scheduler._run_timers",
+        "server.runtime.scheduler:Scheduler.finish_inputs",
     ],
-    "status": ["server.status_reporter:StatusReporter._publish_status"],
+    "trace": ["server.runtime.sector_driver:SectorDriver._publish_decision"],
+    "votes": [
+        "server.disk.disk_queue:DiskQueue.submit_requests",
+        "server.disk.disk_queue:DiskQueue.deliver_completions",
+    ],
+    "checks": ["server.runtime.worker:_Worker._run_checks"],
+    "calibration steps": ["sector.replica:SectorReplica._run_monitor_step"],
+    "status": ["server.status.reporter:StatusReporter._publish_status"],
 }
 
 
@@ -143,18 +152,17 @@ def read_rates(directory, start_s, end_s):
 
 
 def measure_stages(directory):
-    (directory / "sitecustomize.py").write_text(
+    program = (
         "import os, sys\n"
         "if 'serve' in sys.orig_argv:\n"
-        "    from server_stages import install_timers\n"
+        "    from benchmarks.server_stages import install_timers\n"
         f"    os.register_at_fork(after_in_child=lambda: install_timers({str(directory)!r}))\n"
     )
-    paths = [directory, Path(__file__).parent, os.environ.get("PYTHONPATH", directory)]
     output = directory / "run"
     arguments = ["bolinas", "--output", output, "--set", f"duration_s={DURATION_S}", *sys.argv[1:]]
     subprocess.run(
         [sys.executable, "-m", "polefuse", "run", *arguments],
-        env=os.environ | {"PYTHONPATH": os.pathsep.join(map(str, paths))},
+        env=build_environment(directory, program=program),
         stdout=subprocess.DEVNULL,
     )
     start_s = (output / "cluster.json").stat().st_mtime
