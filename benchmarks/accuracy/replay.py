@@ -153,6 +153,7 @@ class Replay:
         self.monitors = [ViewMonitor(bundle) for _ in self.layout.pole_ids]
         self.images: list[list] = []  # [frame][pole]: ViewMonitor.newest
         self._sent_tokens = np.zeros(recording.tokens.shape[1:], np.float16)  # by token index
+        self.scenario = scenario
         self.radio = SectorRadio(scenario, self.layout, 0)
         self.downlink = ChannelState(scenario, self.layout.sector, self.layout.pole_ids)
         self.budget_bytes = compute_budget_bytes(scenario.site.budget_mbit_s)

@@ -4,6 +4,7 @@ import pytest
 from benchmarks.accuracy.trials import summarize_results
 from polefuse.constants import FRAMES_PER_SECOND, LATEST_CLOSE_NS, MILLISECOND_NS
 from polefuse.planner.sector_planner import POLICY_NAMES
+from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.wire.sizes import compute_upload_wire_bytes
 from tests.support.planner.sectors import StaticSector, run_replay
@@ -41,7 +42,7 @@ def test_silent_poles_lose_their_bytes_within_one_second(bundle, budget_mbit_s):
     replay, _ = run_replay(budget_mbit_s, bundle, events=[cut])
     limits = replay.get_byte_limits()
     before, after = (limits[select_frames(*span)].mean(axis=0) for span in ((0, 1), (2, 3)))
-    is_cut = np.array(replay.downlink.is_cut)
+    is_cut = select_poles(replay.scenario, replay.scenario.events[0])
     assert after[is_cut].sum() < 0.1 * before[is_cut].sum()
     assert after[~is_cut].sum() > 0.9 * before[~is_cut].sum()
 
