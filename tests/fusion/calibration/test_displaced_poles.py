@@ -1,6 +1,5 @@
 """Poles that move after calibration has settled, and intersections without a correct survey."""
 
-import numba
 import numpy as np
 import pytest
 
@@ -9,19 +8,9 @@ from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from tests.support.fusion.calibration import fuse_batches, simulate_world, survey_wrongly
-from tests.support.known_issues import mark_known_issue
-
-# Both cases fail only in the build with bounds checks, so the detector has no margin in them.
-FALSE_REPORT, LATE_REPORT = (
-    [mark_known_issue(reason, is_deterministic=False)] if numba.config.BOUNDSCHECK else []
-    for reason in ("a pole that did not move is reported", "moved poles are found late")
-)
 
 
-@pytest.mark.parametrize(
-    ("angle_deg", "offset_m"),
-    [pytest.param(0, 3, marks=FALSE_REPORT), pytest.param(8, 0, marks=LATE_REPORT)],
-)
+@pytest.mark.parametrize(("angle_deg", "offset_m"), [(0, 3), (8, 0)])
 def test_poles_that_move_at_a_settled_intersection_are_reported_within_2_s(angle_deg, offset_m):
     event = {"kind": "degrade_poles", "mode": "misaligned", "at_s": 16}
     settings = {

@@ -3,7 +3,12 @@
 import pytest
 
 from tests.support.fusion.detection_site import Case, DetectionSite
-from tests.support.fusion.proposals import find_faulty_poles
+from tests.support.fusion.proposals import (
+    find_faulty_poles,
+    measure_applied_disagreement,
+    measure_displacements,
+)
+from tests.support.fusion.shared_road_users import StreetSite, generate_street
 from tests.support.pole.detectors import Detector, DetectorCluster, build_cars
 
 
@@ -29,3 +34,13 @@ def test_pole_whose_detector_only_reports_empty_lists_is_named(pole_count):
     assert cluster.run_frames(300)[-1].is_incomplete[0]
     health = cluster.replicas[cluster.owner_node]._proposer.pipeline.fusion.pole_health
     assert find_faulty_poles(health).nonzero()[0].tolist() == [0]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_doubtful_poles_that_corrections_can_span_meet_within_a_metre(seed):
+    site = StreetSite(seed, generate_street(seed, 15, 3), lambda *_: True, (2, 2))
+    site.move_pole(1, 2.7j, 0)
+    site.run_until(site.convert_time(25))
+    assert site.get_fusion().pole_health.is_doubtful.all()
+    assert measure_applied_disagreement(site, 1) < 1
+    assert measure_displacements(site.get_fusion(), site.layout).max() < 1

@@ -13,6 +13,7 @@ from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
 from polefuse.fusion.interface import Coverage
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.simulation.event_targets import select_poles
+from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
 from tests.support.fusion.calibration import (
@@ -266,7 +267,7 @@ def test_turned_poles_are_corrected_at_a_small_budget(budget_mbit_s, profile):
 def test_moved_poles_are_reported_at_a_small_budget(angle_deg, offset_m):
     event = {"kind": "degrade_poles", "mode": "misaligned", "at_s": 2}
     settings = {
-        "duration_s": 25,
+        "duration_s": 15,
         "site": {"intersections": 9, "budget_mbit_s": 0.09},
         "sensors": {"profile": "field"},
         "events": [event | {"angle_deg": angle_deg, "offset_m": offset_m}],
@@ -274,13 +275,14 @@ def test_moved_poles_are_reported_at_a_small_budget(angle_deg, offset_m):
     scenario = parse_scenario(SETTINGS | settings)
     is_moved = select_poles(scenario, scenario.events[0])
     is_reported = np.array([health.is_misaligned for health in record_health(scenario)])
+    assert is_reported[WARM_UP_FRAMES + 30, is_moved].mean() > 0.75
     np.testing.assert_equal(is_reported.any(axis=0), is_moved)
     np.testing.assert_equal(is_reported[-1], is_moved)
 
 
-def test_heading_error_of_all_poles_is_found_within_40_s_at_a_small_budget():
+def test_heading_error_of_all_poles_is_found_within_5_s_at_a_small_budget():
     _, health, _ = replay_scenario(
-        duration_s=40,
+        duration_s=5,
         site={"intersections": 16, "budget_mbit_s": 0.16},
         sensors={"profile": "field"},
         events=[{"kind": "degrade_poles", "mode": "misaligned", "fraction": 1, "at_s": 0}],

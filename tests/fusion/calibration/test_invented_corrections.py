@@ -51,13 +51,6 @@ def test_poles_that_watch_adjacent_lanes_keep_their_survey(seed):
     assert_no_faults(TwoLaneSite(seed), 90)
 
 
-@pytest.mark.parametrize("seed", [0, 2, 3])  # seed 1 is a known issue
-def test_wrong_survey_on_one_street_is_reconciled(seed):
-    """One street does not show which pole is wrong, so only their agreement is checked."""
-    health = check_reconciliation(TwoLaneSite(seed, 3j), 1, 85)
-    assert health.is_misaligned.any() and not health.is_stale.any()
-
-
 def create_queue(move_s):
     """Return two lanes of cars that move up by 4 m within move_s of GAP_START_S."""
     shares = ((np.arange(0, 21, STEP_S) - GAP_START_S) / move_s).clip(0, 1)

@@ -12,7 +12,6 @@ from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
 from tests.support.fusion.delayed_views import create_actor, create_pedestrians, fuse_views
 from tests.support.fusion.scenes import Actor, Scene
-from tests.support.known_issues import mark_known_issue
 
 
 def create_braking_car(step, delay_s):
@@ -68,20 +67,17 @@ def test_latency_is_found_from_pedestrians_alone_and_so_is_its_end(delay_s, spee
         assert not health.is_misaligned.any()
 
 
-SLOW_RECOVERY = mark_known_issue("a repaired pole is still reported 13 s later")
-
-
-@pytest.mark.parametrize("delay_ms", [300, pytest.param(600, marks=SLOW_RECOVERY), 1500])
+@pytest.mark.parametrize("delay_ms", [300, 600, 1500])
 def test_poles_that_are_late_together_are_reported_and_recover(delay_ms):
     event = {"kind": "degrade_poles", "mode": "stale", "delay_ms": delay_ms, "fraction": 0.5}
-    events = [event | {"at_s": 0, "duration_s": 12}]
+    events = [event | {"at_s": 0, "duration_s": 8}]
     scenario = parse_scenario(
-        {"seed": 21, "duration_s": 25, "site": {"intersections": 4}, "events": events}
+        {"seed": 21, "duration_s": 18, "site": {"intersections": 4}, "events": events}
     )
     expected = select_poles(scenario, scenario.events[0])
     assert 2 in expected.reshape(4, 4).sum(axis=1)
     is_stale = np.array([health.is_stale for health in record_health(scenario)])
-    np.testing.assert_equal(is_stale[WARM_UP_FRAMES + 119], expected)
+    np.testing.assert_equal(is_stale[WARM_UP_FRAMES + 50], expected)
     np.testing.assert_equal(is_stale.any(axis=0), expected)
     assert not is_stale[-1].any()
 
@@ -90,7 +86,7 @@ def test_repaired_poles_of_busy_intersections_return_at_a_small_budget():
     event = {"kind": "degrade_poles", "mode": "stale", "delay_ms": 600, "duration_s": 10}
     site = {"intersections": 4, "budget_mbit_s": 0.25}
     settings = {"site": site, "traffic": {"mean_objects": 70}, "events": [event | {"at_s": 0}]}
-    healths = record_health(parse_scenario({"seed": 21, "duration_s": 30} | settings))
+    healths = record_health(parse_scenario({"seed": 21, "duration_s": 18} | settings))
     assert (healths[WARM_UP_FRAMES + 90].weights == 0).sum() >= 3
     assert healths[-1].weights.all()
 

@@ -8,12 +8,11 @@ from tests.support.fusion.proposals import (
     check_reconciliation,
 )
 from tests.support.fusion.shared_road_users import StreetSite, create_occluded_site, generate_street
-from tests.support.known_issues import mark_known_issue
 
 
 @pytest.mark.parametrize(
     ("seed", "probability", "end_s"),
-    [(0, 0.65, 45), (8, 0.5, 45), (12, 0.5, 85), (106, 0.5, 45), (111, 0.65, 45)],
+    [(0, 0.65, 45), (8, 0.5, 45), (12, 0.5, 45), (106, 0.5, 45), (111, 0.65, 45)],
 )
 def test_wrong_survey_of_one_of_four_occluded_poles_is_reconciled(seed, probability, end_s):
     users = generate_street(seed, 8, 1e-3)
@@ -27,10 +26,7 @@ def test_wrong_survey_of_one_of_four_occluded_poles_is_reconciled(seed, probabil
     ]
 
 
-TOO_FEW_VEHICLES = mark_known_issue("the poles share too few vehicles in 90 s")
-
-
-@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=TOO_FEW_VEHICLES)])
+@pytest.mark.parametrize("seed", range(3))
 def test_occluded_street_with_a_wrong_survey_is_reconciled(seed):
     site = create_occluded_site(seed, generate_street(seed, 8, 1e-3))
     site.move_pole(1, 3j, 0)

@@ -44,7 +44,7 @@ def test_adjacent_lanes_with_two_poles_each_keep_their_survey(seed):
 def test_late_pole_makes_no_pole_of_a_parallel_street_late(seed):
     site = create_parallel_site(seed, lag_s=0.3, starts_s=LATE_STARTS_S)
     assert_no_faults(site, 32)
-    assert_no_faults(site, 60, [0, 1, 3])
+    assert_no_faults(site, 49, [0, 1, 3])
     health = site.get_fusion().pole_health
     assert health.is_stale[2] and not health.is_misaligned.any()
     accept_proposals(site)
@@ -55,7 +55,7 @@ def test_late_pole_does_not_discard_the_proposal_for_another_pole(seed):
     site = create_parallel_site(seed, lag_s=0.3, starts_s=LATE_STARTS_S)
     site.move_pole(0, 4j, 0)
     assert_no_faults(site, 31, [2, 3])
-    for health in watch_site(site, 60):
+    for health in watch_site(site, 49):
         assert site.measure_disagreement(1) < 0.6
         assert not health.is_misaligned[2:].any()
     assert health.is_stale.tolist() == [False, False, True, False]

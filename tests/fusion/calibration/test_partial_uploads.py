@@ -22,7 +22,6 @@ def test_adjacent_lanes_with_partial_uploads_keep_their_survey(seed, site_class)
 
 @pytest.mark.parametrize("seed", range(2))
 def test_wrong_survey_with_partial_uploads_is_reconciled(seed):
-    """BlindRadarSite is in tests/known_issues/test_queued_street.py."""
     check_reconciliation(SmallBudgetSite(seed, 3j), 1, 85)
 
 

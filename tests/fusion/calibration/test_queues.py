@@ -11,7 +11,6 @@ from tests.support.fusion.proposals import (
 )
 from tests.support.fusion.shared_road_users import StreetSite
 from tests.support.fusion.signal_traffic import STEP_S, RoadUser, _drive_lane
-from tests.support.known_issues import mark_known_issue
 
 DURATION_S = 70
 PHASE_STEP_COUNT = round(30 / STEP_S)
@@ -24,10 +23,7 @@ def generate_cars(random, direction, lane_offset_m, end_s):
     return [RoadUser(CAR, direction, round(time_s / STEP_S), positions_m) for time_s in starts_s]
 
 
-EQUAL_STREAMS = mark_known_issue("two approaches have five cars of equal speed and headway")
-
-
-@pytest.mark.parametrize("seed", [pytest.param(0, marks=EQUAL_STREAMS), 1, 2])
+@pytest.mark.parametrize("seed", range(3))
 def test_queue_is_not_matched_with_the_moving_traffic_of_another_approach(seed):
     random = np.random.default_rng(seed)
     users = generate_cars(random, -1j, 5, DURATION_S) + generate_cars(random, 1, 1.75, 15)

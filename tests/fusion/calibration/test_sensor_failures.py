@@ -44,9 +44,9 @@ def test_camera_failure_moves_no_pole(seed):
 @pytest.mark.parametrize("seed", range(2))
 def test_camera_failure_withdraws_no_proposal(seed):
     users = [user for user in generate_street(seed, 15, 1e-3) if user.first_step > 0]
-    site = CameraFailureSite(seed, users, failure_s=25)
+    site = CameraFailureSite(seed, users)
     StreetSite.move_pole(site, 1, 3 + 1j, 20)
-    for time_s in (25, 85):
+    for time_s in (FAILURE_S, 85):
         site.run_until(site.convert_time(time_s))
         assert StreetSite.measure_disagreement(site, 1) < 0.6, f"at {time_s} s"
     check_reconciliation(site, 1, 86)

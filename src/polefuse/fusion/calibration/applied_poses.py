@@ -43,6 +43,10 @@ _ASSESSMENT_PERIOD_FRAMES: Final = 20
 # A pole whose tokens at TYPICAL_RANGE_M move by more than _JUMP_M loses the slots it alone saw.
 TYPICAL_RANGE_M: Final = 25.0
 _JUMP_M: Final = 1.5
+# One of the poles in a compromise is right, and its vehicles must stay in their lanes. A larger
+# disagreement than corrections can span gets no compromise, because it would misplace all objects.
+_MAX_COMPROMISE_M: Final = 0.95
+_COMPROMISE_FADE_M: Final = 0.12
 _UNVERIFIED, _RELATIVE = map(int, SurveyStatus)
 
 
@@ -95,14 +99,54 @@ def _limit_error(group: Record, monitor: Record, member: int, column: int, share
 
 
 @internal_kernel
-def _write_pose(group: Record, monitor: Record, member: int, pole: Record) -> bool:
-    """Write the applied pose, range and latency. Return whether the estimate exceeds a limit."""
+def _measure_centre_shift(group: Record, monitors: RecordArray, member: int) -> complex:
+    """Return how far the deviations of the pose move the centre of the intersection."""
+    monitor = monitors[group.pole_rows[member]]
+    x_m = _measure_deviation(group, monitor, member, X)
+    y_m = _measure_deviation(group, monitor, member, Y)
+    rotation = cmath.rect(1.0, _measure_deviation(group, monitor, member, HEADING))
+    return complex(complex(x_m, y_m) + (rotation - 1) * (group.centre_m - group.origins_m[member]))
+
+
+@internal_kernel
+def _compute_compromise(group: Record, monitors: RecordArray, member: int) -> complex:
+    """Return the shift towards the mean of the poles between which a small disagreement is tied.
+
+    Either may be right, and at their accepted poses they would list each road user twice.
+    """
+    total_m, count, radius_m = 0j, 0, 0.0
+    rows = group.pole_rows[: group.member_count]
+    if not (monitors[rows[member]].is_doubtful and monitors[rows[member]].is_ambiguous):
+        return 0j
+    for other, row in enumerate(rows):
+        if monitors[row].is_doubtful:
+            total_m, count = total_m + _measure_centre_shift(group, monitors, other), count + 1
+    for other, row in enumerate(rows):
+        if monitors[row].is_doubtful:
+            distance_m = abs(_measure_centre_shift(group, monitors, other) - total_m / count)
+            radius_m = max(radius_m, distance_m)
+    share = min(max(1 - (radius_m - MAX_CORRECTION_M) / _COMPROMISE_FADE_M, 0.0), 1.0)
+    shift_m = _measure_centre_shift(group, monitors, member) - total_m / count
+    return complex(share * shift_m * _MAX_COMPROMISE_M / max(abs(shift_m), _MAX_COMPROMISE_M))
+
+
+@internal_kernel
+def _write_pose(
+    group: Record, monitor: Record, member: int, pole: Record, shift_m: complex
+) -> bool:
+    """Write the applied pose, range and latency. Return whether the estimate exceeds a limit.
+
+    A shift_m other than 0 replaces the correction.
+    """
     displacement_m = _measure_displacement(group, monitor, member)
     lag_s = _measure_deviation(group, monitor, member, LATENCY)
-    is_corrected = not monitor.has_proposal
+    is_corrected, origin_m = (
+        not (monitor.has_proposal or shift_m),
+        group.origins_m[member] + shift_m,
+    )
     share = is_corrected * MAX_CORRECTION_M / max(displacement_m, MAX_CORRECTION_M)
-    pole.x_m = group.origins_m[member].real + _limit_error(group, monitor, member, X, share)
-    pole.y_m = group.origins_m[member].imag + _limit_error(group, monitor, member, Y, share)
+    pole.x_m = origin_m.real + _limit_error(group, monitor, member, X, share)
+    pole.y_m = origin_m.imag + _limit_error(group, monitor, member, Y, share)
     heading_rad = pole.configured_heading_rad + _limit_error(group, monitor, member, HEADING, share)
     pole.heading_rad = heading_rad
     pole.cosine, pole.sine = math.cos(heading_rad), math.sin(heading_rad)
@@ -111,16 +155,6 @@ def _write_pose(group: Record, monitor: Record, member: int, pole: Record) -> bo
     correction_s = is_corrected * clip_magnitude(lag_s, MAX_LATENCY_CORRECTION_S)
     pole.latency_s = group.priors[member, LATENCY] + correction_s
     return displacement_m > MAX_CORRECTION_M or abs(lag_s) > MAX_LATENCY_CORRECTION_S
-
-
-@internal_kernel
-def _measure_centre_shift(group: Record, monitors: RecordArray, member: int) -> complex:
-    """Return how far the deviations of the pose move the centre of the intersection."""
-    monitor = monitors[group.pole_rows[member]]
-    x_m = _measure_deviation(group, monitor, member, X)
-    y_m = _measure_deviation(group, monitor, member, Y)
-    rotation = cmath.rect(1.0, _measure_deviation(group, monitor, member, HEADING))
-    return complex(complex(x_m, y_m) + (rotation - 1) * (group.centre_m - group.origins_m[member]))
 
 
 @internal_kernel
@@ -154,7 +188,8 @@ def _apply_group(
         pole, monitor = poles[row], state.monitors[row]
         previous_m, previous_rad = complex(pole.x_m, pole.y_m), float(pole.heading_rad)
         has_knock = _settle_knock(group, monitor, member, frame)
-        exceeds_limit = _write_pose(group, monitor, member, pole)
+        shift_m = _compute_compromise(group, state.monitors, member)
+        exceeds_limit = _write_pose(group, monitor, member, pole, shift_m)
         is_excluded = monitor.is_frozen or monitor.is_inconsistent
         is_excluded |= monitor.is_distorted or monitor.is_rejected
         jump_m = abs(previous_m - complex(pole.x_m, pole.y_m))

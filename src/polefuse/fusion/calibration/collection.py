@@ -15,19 +15,18 @@ from polefuse.simd.reference import Reference
 # Sightings reach this far beyond the intersection's centre.
 _RANGE_MARGIN_M: Final = 35.0
 _LARGE_UPLOAD_TOKENS: Final = 16
-# After a longer gap in a pole's uploads, its traffic has moved unobserved, so its landmarks are
-# discarded. A small budget causes nearly such gaps.
-_MAX_GAP_FRAMES: Final = 20
+_MAX_GAP_FRAMES: Final = 20  # between uploads with tokens; a small budget causes nearly such gaps
 
 
 @internal_kernel
-def _record_summary(monitor: Record, coverage: Coverage, pole_row: int) -> None:
+def _record_summary(monitor: Record, coverage: Coverage, pole_row: int, sent_mask: int) -> None:
     """Update monitor.alive_mask from what the pole reports about its unsent tokens."""
     alive_mask = absent_mask = 0
     for index in range(TOKENS_PER_POLE):
         alive_mask |= int(coverage.is_token_alive[pole_row, index]) << index
         absent_mask |= int(coverage.absent_tokens[pole_row, index] == 1) << index
-    monitor.alive_mask = monitor.alive_mask & ~absent_mask | alive_mask
+    earlier_mask = 0 if sent_mask else monitor.alive_mask & ~absent_mask
+    monitor.alive_mask = (earlier_mask | alive_mask) & ~sent_mask
 
 
 @kernel
@@ -44,7 +43,7 @@ def collect_sightings(
         for row in group.pole_rows[: group.member_count]:
             pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
             own_tokens = tokens[pole.token_start : pole.token_end]
-            _record_summary(monitor, coverage, row)
+            _record_summary(monitor, coverage, row, pole.sent_mask)
             # A detector that has no candidates at all may send no complete upload either.
             is_empty = (
                 not (len(own_tokens) or monitor.alive_mask) and monitor.covered_frame == frame
@@ -64,8 +63,6 @@ def collect_sightings(
             detect_standstill(monitor, pole, own_tokens, frame)
             first_frame = frame if is_complete else frame - MAX_SIGHTING_AGE_FRAMES
             remove_sightings(monitor, sightings, own_tokens, first_frame)
-            if frame - monitor.upload_frame > _MAX_GAP_FRAMES:
-                monitor.landmark_count, monitor.landmark_score = 0, 0.0
             range_m = _RANGE_MARGIN_M + abs(complex(pole.x_m, pole.y_m) - group.centre_m)
             add_sightings(monitor, sightings, pole, own_tokens, slots, frame, range_m)
             extend_view(monitor, sightings)

@@ -1,194 +1,252 @@
-"""Fits the rigid motion that puts a pole's recent sightings on its landmarks.
+"""Fits the motion of a pole that puts the sightings of a trial on its landmarks.
 
-The two sets are the members of a scratch group, in the pole's surveyed axes. A motion maps a recent
-position p to shift + p exp(i turn). With L the summed likelihood ratios of one sighting and the
-landmarks, its score is the sum of log(_NOVEL_SHARE + (1 - _NOVEL_SHARE) L) over the sightings.
+A motion maps a sighting's position p to shift + p exp(i turn), and makes it older by lag. With L
+the likelihood ratio of a sighting and its best landmark, the score of a motion is the sum of
+log(novel_share + (1 - novel_share) L) over the sightings.
 """
 
 import cmath
 import math
 from typing import Final, NamedTuple
 
-from polefuse.fusion.calibration.field_of_view import is_in_view
-from polefuse.fusion.calibration.least_squares import compute_pair_probability
-from polefuse.fusion.calibration.matching import (
-    compute_residual,
-    get_position,
-    get_sighting,
-    match_sightings,
-    project_sightings,
-)
-from polefuse.fusion.calibration.state import HEADING, X, Y
-from polefuse.fusion.slots import Record, RecordArray
+from polefuse.constants import FRAME_PERIOD_S
+from polefuse.fusion.calibration.matching import RESIDUAL_ERROR_M2, compute_ratio
+from polefuse.fusion.geometry import rotate_covariance
+from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
 
-_RECENT, _EARLIER = range(2)
-_NOVEL_SHARE: Final = 0.35  # of the sightings, which have no landmark under the true motion
-_MAX_RATIO: Final = 30.0
+_MAX_RATIO: Final = 40.0
+_GATE_M: Final = 5.0
+# The prior weight of a landmark with the sighting's token index, and of one that the pole still
+# holds under another index. Partial uploads show one row of a queue after the other.
+_SAME_INDEX_WEIGHT: Final = 1.5
+_OTHER_CANDIDATE_WEIGHT: Final = 0.02
+# Standard deviations of the acceleration. Across the heading, it is proportional to the speed.
+_VEHICLE_M_S2: Final = 1.2
+_PEDESTRIAN_M_S2: Final = 0.3
+_YAW_RATE_RAD_S: Final = 0.08
+# The negative log-prior of each kind of motion, which exceeds what its fit gains by chance.
+_TURN_COST: Final = 3.0
+_TURN_COST_PER_RAD: Final = 3.0
+_SHIFT_COST: Final = 5.0
+_LAG_COST: Final = 4.0
 _MAX_SHIFT_M: Final = 6.0
-_RANGE_TOLERANCE_M: Final = 1.0
-_MAX_HYPOTHESIS_COUNT: Final = 60
-_REFINEMENT_COUNT: Final = 3
-_MAX_REFINEMENT_LOSS: Final = 1.0  # the score saturates, so it cannot rank close fits
-# Most knocks only turn the pole, so a smaller shift is taken for noise.
-_MAX_TURN_SHIFT_M: Final = 1.0
-_MATCH_RATIO: Final = 2.0
+_MIN_SHIFT_M: Final = 1.0  # most knocks only turn the pole
+_MIN_TURN_RAD: Final = math.radians(2.0)  # a bounded correction absorbs less
+_MIN_LAG_S: Final = 0.15
+_MAX_LAG_S: Final = 2.0
+_TOLERANCE_M: Final = 1.2  # of a hypothesis, across its direction
+_SOURCE_COUNT: Final = 4
+_MAX_CLASS_CHANGE: Final = 0.8
+_REFINEMENT_COUNT: Final = 2
 _CARRIAGEWAY_WIDTH_M: Final = 15.0  # four lanes, and the errors of their sightings
 # Traffic keeps its lanes. A motion that matches this share of the sightings is a turn of the pole
 # if their displacements across the carriageway differ by more than this.
 _MIN_TURNED_SHARE: Final = 0.7
 _MAX_LATERAL_SPREAD_M: Final = 2.5
 _MAX_TURNED_SPREAD_M: Final = 1.0  # if the motion is a turn about the pole itself
-# The visible landmarks may be this multiple of the sightings, and this many more.
-_MAX_LANDMARK_RATIO: Final = 1.5
-_MAX_LANDMARK_EXCESS: Final = 5
-# In a crowd, a true motion also pairs each sighting with up to this many of its neighbours.
-_MAX_NEIGHBOUR_COUNT: Final = 3
 
 
 class Motion(NamedTuple):
-    """A motion, and its log-likelihood ratio against a view that is unrelated to the landmarks."""
+    """A motion, and its score minus its cost."""
 
     shift_m: complex
     turn_rad: float
+    lag_s: float
     score: float
 
 
 @internal_kernel
-def load_landmarks(
-    scene: Record, group: Record, landmarks: RecordArray, pole_row: int, counts: tuple[int, int]
-) -> None:
-    """Make group the counts[0] sightings in landmarks[-1] and the pole's counts[1] landmarks."""
-    group.member_count = 2
-    group.pole_rows[_RECENT], group.pole_rows[_EARLIER] = len(landmarks) - 1, pole_row
-    group.estimate.errors[:2], group.origins_m[:2] = 0.0, 0j
-    scene.starts[1], scene.starts[2] = counts[0], counts[0] + counts[1]
-    project_sightings(scene, group, landmarks, group.estimate.errors, 1 << _EARLIER)
-
-
-@kernel
-def score_motion(
-    scene: Record, group: Record, landmarks: RecordArray, shift_m: complex, turn_rad: float
-) -> Motion:
-    """Score one motion of the sightings that load_landmarks has listed."""
-    errors, mask = group.estimate.errors, 1 << _RECENT
-    errors[_RECENT, X], errors[_RECENT, Y] = shift_m.real, shift_m.imag
-    errors[_RECENT, HEADING] = turn_rad
-    project_sightings(scene, group, landmarks, errors, mask)
-    match_sightings(scene, group, mask)
-    product = 1.0
-    for row in range(scene.starts[1]):
-        ratio = min(scene.ratio_sums[row, _EARLIER], _MAX_RATIO)
-        product *= _NOVEL_SHARE + (1 - _NOVEL_SHARE) * ratio
-    return Motion(shift_m, turn_rad, math.log(product))
+def _get_source(sighting: Record) -> complex:
+    return complex(sighting.range_m * sighting.direction)
 
 
 @internal_kernel
-def _refine_motion(scene: Record, group: Record, landmarks: RecordArray, best: Motion) -> Motion:
-    """Improve best by weighted least squares on its pairs."""
-    for _ in range(_REFINEMENT_COUNT):
-        score_motion(scene, group, landmarks, best.shift_m, best.turn_rad)
-        total, source_sum, target_sum, moment = 1e-9, 0j, 0j, 0j
-        for pair in range(scene.pair_count):
-            row, other = scene.pair_rows[pair, 0], scene.pair_rows[pair, 1]
-            x_m, y_m, xx, _, yy, _, _ = compute_residual(scene, row, other)
-            sighting = get_sighting(scene, group, landmarks, row)
-            source_m = complex(sighting.range_m * sighting.direction)
-            target_m = get_position(scene, row) - complex(x_m, y_m)
-            weight = compute_pair_probability(scene, pair) / (xx + yy)
+def _measure_interval(trial: Record, sighting: Record) -> float:
+    return float((sighting.frame - trial.frame) * FRAME_PERIOD_S - sighting.reported_age_s)
+
+
+@internal_kernel
+def _compute_covariance(
+    sighting: Record, landmark: Record, direction: complex, interval_s: float
+) -> tuple[float, float, float]:
+    """Return xx, xy and yy of the offset of a landmark from a sighting in direction."""
+    acceleration_m_s2 = max(_PEDESTRIAN_M_S2, _VEHICLE_M_S2 * landmark.vehicle_probability)
+    lateral_m2_s4 = _YAW_RATE_RAD_S**2 * (
+        landmark.velocity_m_s.real**2 + landmark.velocity_m_s.imag**2
+    )
+    square_s2, axis = interval_s**2, landmark.axis
+    along_m2 = square_s2 * (landmark.along_m2_s2 + square_s2 / 4 * acceleration_m_s2**2)
+    across_m2 = square_s2 * (landmark.across_m2_s2 + square_s2 / 4 * lateral_m2_s4)
+    xx, xy, yy = rotate_covariance(
+        landmark.along_m2 + along_m2, 0.0, landmark.across_m2 + across_m2, axis.real, axis.imag
+    )
+    own = rotate_covariance(
+        sighting.radial_m2, 0.0, sighting.tangential_m2, direction.real, direction.imag
+    )
+    return xx + own[0] + RESIDUAL_ERROR_M2, xy + own[1], yy + own[2] + RESIDUAL_ERROR_M2
+
+
+@kernel
+def score_motion(trial: Record, start: int, motion: Motion) -> float:
+    """Return the score of the sightings from index start on, and set their trial.matches."""
+    rotation, score = cmath.rect(1.0, motion.turn_rad), 0.0
+    other_mask = trial.alive_mask & ~trial.index_mask
+    for index in range(start, trial.sighting_count):
+        sighting, match, best_ratio = trial.sightings[index], trial.matches[index], 0.0
+        position_m = motion.shift_m + rotation * _get_source(sighting)
+        interval_s = _measure_interval(trial, sighting) - motion.lag_s
+        for landmark in trial.landmarks[: trial.landmark_count]:
+            offset_m = landmark.position_m + landmark.velocity_m_s * interval_s - position_m
+            if offset_m.real**2 + offset_m.imag**2 > _GATE_M**2:
+                continue
+            direction = rotation * sighting.direction
+            xx, xy, yy = _compute_covariance(sighting, landmark, direction, interval_s)
+            own, other = sighting.vehicle_probability, landmark.vehicle_probability
+            ratio = compute_ratio(offset_m.real, offset_m.imag, xx, xy, yy)
+            ratio *= 0.05 + 0.6 * (own * other + (1 - own) * (1 - other))
+            if landmark.token_index == sighting.token_index:
+                ratio *= _SAME_INDEX_WEIGHT
+            elif other_mask >> landmark.token_index & 1:
+                ratio *= _OTHER_CANDIDATE_WEIGHT
+            if ratio > best_ratio:
+                best_ratio, match.target_m, match.precision = (
+                    ratio,
+                    position_m + offset_m,
+                    2 / (xx + yy),
+                )
+                match.velocity_m_s = landmark.velocity_m_s
+        term = (1 - trial.novel_share) * best_ratio / (1 + best_ratio / _MAX_RATIO)
+        match.ratio, match.probability = best_ratio, term / (trial.novel_share + term)
+        score += math.log(trial.novel_share + term)
+    return score
+
+
+@internal_kernel
+def _compute_cost(shift_m: complex, turn_rad: float, lag_s: float) -> float:
+    """Return the negative log-prior, which is infinite for a motion that is no knock."""
+    if shift_m:
+        cost = _SHIFT_COST + (turn_rad != 0)
+        is_knock = _MIN_SHIFT_M < abs(shift_m) < _MAX_SHIFT_M
+    elif lag_s:
+        cost, is_knock = _LAG_COST, _MIN_LAG_S < lag_s < _MAX_LAG_S
+    else:
+        cost, is_knock = _TURN_COST, abs(turn_rad) > _MIN_TURN_RAD
+    return cost + _TURN_COST_PER_RAD * min(abs(turn_rad), 1.0) if is_knock else math.inf
+
+
+@internal_kernel
+def _try_motion(
+    trial: Record, best: Motion, shift_m: complex, turn_rad: float, lag_s: float
+) -> Motion:
+    """Return the given motion if it scores higher than best, and otherwise best."""
+    cost = _compute_cost(shift_m, turn_rad, lag_s)
+    if cost == math.inf:
+        return best
+    score = score_motion(trial, 0, Motion(shift_m, turn_rad, lag_s, 0.0)) - cost
+    return Motion(shift_m, turn_rad, lag_s, score) if score > best.score else best
+
+
+@kernel
+def _solve_motions(trial: Record) -> tuple[Motion, Motion, Motion, Motion]:
+    """Return the least-squares turn, shift, both, and added lag for trial.matches.
+
+    Each score is the gain that a Gaussian model predicts.
+    """
+    total, source_sum, target_sum, moment = 1e-9, 0j, 0j, 0j
+    inertia, travel, speed_sum = 0.0, 0.0, 1e-9
+    for index, match in enumerate(trial.matches[: trial.sighting_count]):
+        if match.ratio:
+            source_m, target_m = _get_source(trial.sightings[index]), complex(match.target_m)
+            weight, velocity_m_s = match.probability * match.precision, match.velocity_m_s
             total, moment = total + weight, moment + weight * target_m * source_m.conjugate()
             source_sum, target_sum = source_sum + weight * source_m, target_sum + weight * target_m
-        turn_rad = cmath.phase(moment - target_sum * source_sum.conjugate() / total)
-        shift_m = (target_sum - source_sum * cmath.rect(1.0, turn_rad)) / total
-        if abs(shift_m) < _MAX_TURN_SHIFT_M:
-            shift_m, turn_rad = 0j, cmath.phase(moment)
-        motion = score_motion(scene, group, landmarks, shift_m, turn_rad)
-        if motion.score < best.score - _MAX_REFINEMENT_LOSS:
-            break
-        best = motion
+            inertia += weight * (source_m.real**2 + source_m.imag**2)
+            travel += weight * ((target_m - source_m) * velocity_m_s.conjugate()).real
+            speed_sum += weight * (velocity_m_s.real**2 + velocity_m_s.imag**2)
+    turn_rad, shift_m = cmath.phase(moment), (target_sum - source_sum) / total
+    both_rad = cmath.phase(moment - target_sum * source_sum.conjugate() / total)
+    return (
+        Motion(0j, turn_rad, 0.0, inertia * turn_rad**2 / 2),
+        Motion(shift_m, 0.0, 0.0, total * abs(shift_m) ** 2 / 2),
+        Motion((target_sum - source_sum * cmath.rect(1.0, both_rad)) / total, both_rad, 0.0, 0.0),
+        Motion(0j, 0.0, travel / speed_sum, max(travel, 0.0) ** 2 / speed_sum / 2),
+    )
+
+
+@internal_kernel
+def predict_gain(trial: Record) -> float:
+    """Return about what a small motion would gain on trial.matches, which are those of none."""
+    turn, shift, _, lag = _solve_motions(trial)
+    # The matches favour small residuals, so these underestimate the motion by up to a half.
+    return max(
+        -_SHIFT_COST,
+        turn.score - _compute_cost(0j, 2 * turn.turn_rad, 0.0),
+        shift.score - _compute_cost(2 * shift.shift_m, 0.0, 0.0),
+        lag.score - _compute_cost(0j, 0.0, 2 * lag.lag_s),
+    )
+
+
+@kernel
+def fit_motion(trial: Record) -> Motion:
+    """Return the best motion, given the trial.matches of none. It overwrites them.
+
+    Each hypothesis puts one of the worst matched sightings on one landmark.
+    """
+    source_mask, matches = 0, trial.matches[: trial.sighting_count]
+    for index, match in enumerate(matches):
+        rank = 0
+        for other_index, other in enumerate(matches):
+            rank += (other.ratio, other_index) < (match.ratio, index)
+        # Sightings without any landmark nearby may be new objects, so only some are used.
+        is_source = rank < _SOURCE_COUNT or (rank < 3 * _SOURCE_COUNT and rank % 2 == 0)
+        source_mask |= is_source << index
+    turn = shift = lag = best = Motion(0j, 0.0, 0.0, -math.inf)
+    for index, sighting in enumerate(trial.sightings[: trial.sighting_count]):
+        source_m, interval_s = _get_source(sighting), _measure_interval(trial, sighting)
+        for landmark in trial.landmarks[: trial.landmark_count * (source_mask >> index & 1)]:
+            if abs(landmark.vehicle_probability - sighting.vehicle_probability) > _MAX_CLASS_CHANGE:
+                continue
+            target_m = complex(landmark.position_m + landmark.velocity_m_s * interval_s)
+            shift = _try_motion(trial, shift, target_m - source_m, 0.0, 0.0)
+            if abs(abs(target_m) - sighting.range_m) < _TOLERANCE_M:
+                turn = _try_motion(
+                    trial, turn, 0j, cmath.phase(target_m * source_m.conjugate()), 0.0
+                )
+            delay_s = (target_m - source_m) / (landmark.velocity_m_s + 1e-3)
+            if abs(delay_s.imag * landmark.velocity_m_s) < _TOLERANCE_M:
+                lag = _try_motion(trial, lag, 0j, 0.0, delay_s.real)
+    for motion in (turn, shift, lag):
+        for _ in range(_REFINEMENT_COUNT * (motion.score > -math.inf)):
+            score_motion(trial, 0, motion)
+            for item in _solve_motions(trial):
+                if (item.lag_s != 0) == (motion.lag_s != 0):
+                    lag_s = motion.lag_s + item.lag_s
+                    motion = _try_motion(trial, motion, item.shift_m, item.turn_rad, lag_s)
+        best = motion if motion.score > best.score else best
     return best
 
 
 @kernel
-def fit_motion(scene: Record, group: Record, landmarks: RecordArray, min_score: float) -> Motion:
-    """Return the best motion, or no shift and turn with min_score if none scores higher.
-
-    Each hypothesis is a shift or a turn that puts one sighting on one landmark.
-    """
-    best, count = Motion(0j, 0.0, min_score), 0
-    for row, sighting in enumerate(landmarks[-1, : scene.starts[1]]):
-        source_m = complex(sighting.range_m * sighting.direction)
-        for other in range(scene.starts[1], scene.starts[2] * (count < _MAX_HYPOTHESIS_COUNT)):
-            velocity_m_s = complex(scene.vx_m_s[other], scene.vy_m_s[other])
-            interval_s = scene.age_s[other] - scene.age_s[row]
-            target_m = 0j + get_position(scene, other) + velocity_m_s * interval_s
-            if abs(target_m - source_m) < _MAX_SHIFT_M:
-                motion = score_motion(scene, group, landmarks, target_m - source_m, 0.0)
-                best, count = motion if motion.score > best.score else best, count + 1
-            if abs(abs(target_m) - sighting.range_m) < _RANGE_TOLERANCE_M:
-                turn_rad = cmath.phase(target_m * source_m.conjugate())
-                motion = score_motion(scene, group, landmarks, 0j, turn_rad)
-                best, count = motion if motion.score > best.score else best, count + 1
-    return _refine_motion(scene, group, landmarks, best) if best.score > min_score else best
-
-
-@kernel
-def may_be_traffic(scene: Record, group: Record, landmarks: RecordArray, motion: Motion) -> bool:
+def may_be_traffic(trial: Record, motion: Motion) -> bool:
     """Return whether the sightings that motion matches may have moved along one carriageway."""
-    score_motion(scene, group, landmarks, motion.shift_m, motion.turn_rad)
-    travel_m = 0j
-    for row, sighting in enumerate(landmarks[-1, : scene.starts[1]]):
-        if scene.ratio_sums[row, _EARLIER] > _MATCH_RATIO:
-            travel_m += get_position(scene, row) - sighting.range_m * sighting.direction
+    score_motion(trial, 0, motion)
+    matches, travel_m = trial.matches[: trial.sighting_count], 0j
+    turn = cmath.rect(1.0, motion.turn_rad) - 1
+    for index, match in enumerate(matches):
+        if match.probability > 0.8:
+            travel_m += motion.shift_m + turn * _get_source(trial.sightings[index])
     rotation, left_m, right_m = cmath.rect(1.0, -cmath.phase(travel_m)), -math.inf, math.inf
     match_count, min_lateral_m, max_lateral_m = 0, math.inf, -math.inf
-    for row, sighting in enumerate(landmarks[-1, : scene.starts[1]]):
-        if scene.ratio_sums[row, _EARLIER] > _MATCH_RATIO:
-            across_m = (get_position(scene, row) * rotation).imag
+    for index, match in enumerate(matches):
+        if match.probability > 0.8:
+            across_m = (match.target_m * rotation).imag
             left_m, right_m = max(left_m, across_m), min(right_m, across_m)
-            lateral_m = across_m - (sighting.range_m * sighting.direction * rotation).imag
+            lateral_m = (turn * _get_source(trial.sightings[index]) * rotation).imag
             min_lateral_m = min(min_lateral_m, lateral_m)
             max_lateral_m = max(max_lateral_m, lateral_m)
             match_count += 1
     max_spread_m = _MAX_LATERAL_SPREAD_M if motion.shift_m else _MAX_TURNED_SPREAD_M
     is_turn = max_lateral_m - min_lateral_m > max_spread_m
-    is_turn &= match_count >= _MIN_TURNED_SHARE * scene.starts[1]
+    is_turn &= match_count >= _MIN_TURNED_SHARE * len(matches)
     return travel_m != 0 and not is_turn and left_m - right_m < _CARRIAGEWAY_WIDTH_M
-
-
-@kernel
-def has_lost_landmarks(
-    scene: Record, group: Record, landmarks: RecordArray, monitor: Record, motion: Motion
-) -> bool:
-    """Return whether motion leaves far more of the newest landmarks in view than have sightings.
-
-    A motion of the pole removes no object, so the sightings are then of other objects.
-    """
-    newest_frame = visible_count = 0
-    for row in range(scene.starts[1], scene.starts[2]):
-        landmark = get_sighting(scene, group, landmarks, row)
-        if landmark.frame > newest_frame:
-            newest_frame, visible_count = landmark.frame, 0
-        offset_m = (get_position(scene, row) - motion.shift_m) * cmath.rect(1.0, -motion.turn_rad)
-        if landmark.frame == newest_frame:
-            visible_count += is_in_view(monitor, offset_m, landmark.category)
-    return bool(visible_count > _MAX_LANDMARK_RATIO * scene.starts[1] + _MAX_LANDMARK_EXCESS)
-
-
-@kernel
-def matches_other_objects(
-    scene: Record, group: Record, landmarks: RecordArray, alive_mask: int, motion: Motion
-) -> bool:
-    """Return whether motion mostly pairs objects that the pole sees at the same time.
-
-    Partial uploads show other objects in turn, and one row of a queue resembles the next.
-    """
-    score_motion(scene, group, landmarks, motion.shift_m, motion.turn_rad)
-    distinct_excess = 0
-    for pair in range(scene.pair_count):
-        if scene.pair_ratios[pair] > _MATCH_RATIO:
-            index = get_sighting(scene, group, landmarks, scene.pair_rows[pair, 0]).token_index
-            other = get_sighting(scene, group, landmarks, scene.pair_rows[pair, 1]).token_index
-            is_distinct = index != other and alive_mask >> other & 1 == 1
-            distinct_excess += 1 if is_distinct else -_MAX_NEIGHBOUR_COUNT
-    return distinct_excess > 0

@@ -35,8 +35,6 @@ _OBJECT_DENSITY_PER_M2: Final = 0.005
 # Per sighting and axis: the error of its pole's estimate.
 RESIDUAL_ERROR_M2: Final = 0.02
 _MIN_RATIO: Final = 0.1
-# Without this limit, a hypothesis would gain by moving sightings into the middle of a crowd.
-_MAX_RATIO: Final = 100.0
 # The density of r is Student's t with 14 degrees of freedom, whose exponent is -8.
 _DEGREES_OF_FREEDOM: Final = 14.0
 # A pole's error for one object is independent again after this travel, or this time at rest.
@@ -212,16 +210,3 @@ def match_sightings(scene: Record, group: Record, member_mask: int) -> None:
                         scene.ratio_sums[other, member] += ratio
                         count += count < MAX_PAIRS - 1  # a crowd may have more
     scene.pair_count = count
-
-
-@internal_kernel
-def score_row(scene: Record, group: Record, row: int) -> float:
-    """Return about the log-likelihood ratio that other poles see the object of row.
-
-    Further poles add less than the first, because they are all compared with the same token.
-    """
-    total = product = 1.0
-    for member in range(group.member_count):
-        ratio = min(scene.ratio_sums[row, member], _MAX_RATIO)
-        total, product = total + ratio, product * (1 + ratio)
-    return math.log(total * total * product) / 4 if total > 1 else 0.0

@@ -32,6 +32,9 @@ from polefuse.fusion.calibration.state import (
     SCENE_DTYPE,
     SECTOR_DTYPE,
     SIGHTING_DTYPE,
+    TRACK_DTYPE,
+    TRIAL_DTYPE,
+    TRIALS_PER_POLE,
     CalibrationState,
     X,
     Y,
@@ -85,11 +88,11 @@ class SectorCalibration:
             groups=groups,
             monitors=np.zeros(layout.pole_count, MONITOR_DTYPE),
             sightings=np.zeros((layout.pole_count, TOKENS_PER_POLE), SIGHTING_DTYPE),
-            landmarks=np.zeros((layout.pole_count + 1, TOKENS_PER_POLE), SIGHTING_DTYPE),
+            tracks=np.zeros((layout.pole_count, TOKENS_PER_POLE), TRACK_DTYPE),
+            trials=np.zeros((layout.pole_count, TRIALS_PER_POLE), TRIAL_DTYPE),
             logs=np.zeros((layout.pole_count, LOG_LENGTH), POINT_DTYPE),
             variance_priors=prior_values[:, ERROR_COUNT].copy(),
             scene=np.zeros(1, SCENE_DTYPE),
-            scratch_group=np.zeros(1, GROUP_DTYPE),
         )
         self._survey_statuses = groups["survey_status"]
         self._state.monitors["axis"] = np.exp(1j * layout.pole_heading_rad)

@@ -114,6 +114,7 @@ def add_sightings(
         sighting.frame = frame
         _describe_token(sighting, token, pole, rotation)
         sighting.existence = slot.estimate.existence if has_slot else 0.0
+        sighting.is_likely = token.objectness > 0 or sighting.existence > 0.5
         sighting.object_id = slot.object_id
         if has_slot:
             _describe_slot(sighting, token, slot.estimate, rotation)

@@ -25,6 +25,8 @@ MAX_SCENE_ROWS: Final = MAX_MEMBERS * TOKENS_PER_POLE
 MAX_PAIRS: Final = 8192
 MAX_SIGHTING_AGE_FRAMES: Final = 8
 MAX_FAST_TOKENS: Final = 8
+TRIALS_PER_POLE: Final = 3
+_MAX_TRIAL_SIGHTINGS: Final = 32
 LOG_LENGTH: Final = 1024
 MOVED_EVIDENCE: Final = 4.0  # the movement_log_odds from which a pole counts as moved
 # Poles detect the categories of road users up to different ranges, which ascend in this order.
@@ -48,6 +50,57 @@ SIGHTING_DTYPE: Final = np.dtype(
         ("object_id", np.uint32),  # of its slot, if has_velocity
         ("category", np.int32),
         ("has_velocity", np.bool_),  # velocity_m_s is that of its slot
+        ("is_likely", np.bool_),  # to be a road user, by its token or its slot
+    ],
+    align=True,
+)
+
+# How a pole's sightings with one token index relate to their slot. See landmarks.py.
+TRACK_DTYPE: Final = np.dtype(
+    [
+        ("frame", np.int64),  # of the newest sighting, or 0
+        ("offset_m", np.complex64),
+        ("slot_index", np.int32),
+        ("object_id", np.uint32),
+        *((name, np.float32) for name in ("variance_m2", "vehicle_probability")),
+    ],
+    align=True,
+)
+_LANDMARK_DTYPE: Final = np.dtype(
+    [
+        *((name, np.complex64) for name in ("position_m", "velocity_m_s", "axis")),
+        # Variances along and across the axis.
+        *((name, np.float32) for name in ("along_m2", "across_m2", "along_m2_s2", "across_m2_s2")),
+        ("vehicle_probability", np.float32),
+        ("token_index", np.int32),
+    ],
+    align=True,
+)
+# The best landmark of a sighting, under the motion that was scored last.
+_MATCH_DTYPE: Final = np.dtype(
+    [
+        *((name, np.complex64) for name in ("target_m", "velocity_m_s")),
+        *((name, np.float32) for name in ("ratio", "probability", "precision")),
+    ],
+    align=True,
+)
+# A test of whether a pole has changed just after `frame`, which is 0 if unused. See knocks.py.
+TRIAL_DTYPE: Final = np.dtype(
+    [
+        *((name, np.int64) for name in ("frame", "landmark_count", "sighting_count")),
+        ("index_mask", np.int64),  # the token indices of its sightings
+        ("alive_mask", np.int64),  # the monitor's, at its newest sighting
+        ("score", np.float64),  # without a motion
+        ("evidence", np.float64),  # of a motion: fitted, or else predicted
+        ("fit_deficit", np.float64),  # by which its last fit fell short of the predicted evidence
+        (
+            "novel_share",
+            np.float64,
+        ),  # of the sightings, which have no landmark under the true motion
+        ("errors", np.float64, LATENCY + 1),  # the estimate at `frame`
+        ("landmarks", _LANDMARK_DTYPE, TOKENS_PER_POLE),
+        ("sightings", SIGHTING_DTYPE, _MAX_TRIAL_SIGHTINGS),
+        ("matches", _MATCH_DTYPE, _MAX_TRIAL_SIGHTINGS),
     ],
     align=True,
 )
@@ -95,10 +148,10 @@ MONITOR_DTYPE: Final = np.dtype(
         # See knocks.py.
         ("knock", np.float64, POSE_COUNT),  # the provisional part of its applied pose
         ("knock_frame", np.int64),
-        *((name, np.int64) for name in ("landmark_count", "landmark_frame", "hold_frame")),
-        ("alive_mask", np.int64),  # token indices that have kept their object since landmark_frame
-        ("landmark_errors", np.float32, POSE_COUNT),  # of the pose, at landmark_frame
-        *((name, np.float32) for name in ("landmark_score", "usual_score")),
+        *((name, np.int64) for name in ("trial_frame", "usual_count")),
+        ("alive_mask", np.int64),  # the unsent token indices that hold their previous candidates
+        *((name, np.float32) for name in ("usual_score", "usual_match_rate")),  # per sighting
+        ("repair_evidence", np.float32),  # see witnesses.py
         # See standstill.py.
         *((name, np.int64) for name in ("fast_frame", "fast_count")),
         ("fast_offsets_m", np.complex64, MAX_FAST_TOKENS),
@@ -185,6 +238,7 @@ SCENE_DTYPE: Final = np.dtype(
         ("ratio_sums", np.float32, (MAX_SCENE_ROWS, MAX_MEMBERS)),  # by the other row's member
         ("witness_masks", np.int64, MAX_SCENE_ROWS),  # the members that have a match for the row
         ("dissent_masks", np.int64, MAX_SCENE_ROWS),  # those that see its position, but have none
+        ("member_gains", np.float64, MAX_MEMBERS),  # see witnesses.py
         ("jacobian", np.complex128, 2 * ERROR_COUNT),
         # The normal equations. The next column is their right side, and the next row is scratch.
         ("system", np.float64, (MAX_UNKNOWNS + 1, MAX_UNKNOWNS + 1)),
@@ -199,8 +253,8 @@ class CalibrationState(NamedTuple):
     groups: RecordArray  # [intersection]
     monitors: RecordArray  # [pole]
     sightings: RecordArray  # [pole, TOKENS_PER_POLE]
-    landmarks: RecordArray  # [pole + 1, TOKENS_PER_POLE] of SIGHTING_DTYPE; the last is scratch
+    tracks: RecordArray  # [pole, TOKENS_PER_POLE]
+    trials: RecordArray  # [pole, TRIALS_PER_POLE]
     logs: RecordArray  # [pole, LOG_LENGTH] of POINT_DTYPE, a ring buffer
     variance_priors: NDArray[np.float64]  # [pole]
     scene: RecordArray  # [1], scratch space
-    scratch_group: RecordArray  # [1]

@@ -162,6 +162,7 @@ def _withdraw_proposals(
     set_estimated_poses(group, poses)
     for name in ("has_proposal", "is_rejected", "is_ambiguous", "is_doubtful"):
         monitors[name][rows] = False
+    monitors["log_count"][rows] = 0  # The old sightings would support the proposal again.
     get_pairs(group)[is_withdrawn[:, None] | is_withdrawn] = 0, 0, 0, INITIAL_MATCH_RATE, 0, False
 
 

@@ -5,7 +5,7 @@ follow its track over some distance, and the members of a crowd count as one.
 """
 
 import math
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,14 +16,21 @@ from polefuse.fusion.calibration.state import VEHICLE_CATEGORY
 from polefuse.fusion.slots import RecordArray
 
 _MIN_POINT_COUNT: Final = 3
+_OFFSET_POINT_COUNT: Final = 64
 # A point that misses a track by less than this beyond its gate shows another road user beside it.
 _NEAR_MISS_M: Final = 2.5
 _MIN_MATCHED_SHARE: Final = 0.75  # of the points that match or nearly miss a followed track
 # The following are for the other road users, and for vehicles.
 _FULL_TRAVELS_M: Final = np.array([10.0, 20.0])  # a shorter track counts in proportion
 _MIN_TRAVEL_SHARE: Final = 0.35
-_CHANCE_RATES: Final = (0.12, 0.05)  # at which a track is followed under a wrong pose
-_MIN_DETECTION_RATE: Final = 0.35  # and under the right one
+# Under a wrong pose, a vehicle's track is followed if another passes within _GATE_S of it.
+# So its chance rate is _GATE_S over its headway, within these limits.
+_GATE_S: Final = 0.22
+_MIN_CHANCE_RATE: Final = 0.02
+_MAX_CHANCE_RATE: Final = 0.12  # and the rate of the other road users
+_MIN_ARRIVAL_CHANCE_RATE: Final = 0.035  # adjacent lanes get their platoons from one signal
+_LANE_HALF_WIDTH_M: Final = 1.8
+_MIN_DETECTION_RATE: Final = 0.25  # at which a track is followed under the right pose
 _MIN_LOG_RATIOS: Final = (-1.0, -math.inf)  # one pole alone may watch a pavement
 _MAX_RECENT_LOSS: Final = 5  # in points
 _WORSE_SHARE: Final = 0.6  # of a track's score under the other pose
@@ -38,6 +45,7 @@ class TrackCounts(NamedTuple):
     object_ids: NDArray[np.uint32]
     is_vehicle: NDArray[np.bool_]
     directions: NDArray[np.complex128]  # of travel, with unit length
+    chance_rates: NDArray[np.float64]
     gained: NDArray[np.float64]  # only the candidate follows it
     lost: NDArray[np.float64]  # only the current pose follows it
     visible: NDArray[np.float64]  # the candidate should follow it, and the current pose does not
@@ -46,6 +54,13 @@ class TrackCounts(NamedTuple):
 def find_matched_points(view: View, pose: Pose, tracks: RecordArray) -> NDArray[np.bool_]:
     """Return which points of view match tracks under pose."""
     return match_points(pose.transform_points(view.points), tracks).scores > 0
+
+
+def measure_offset(view: View, tracks: RecordArray) -> float:
+    """Return the length of the mean residual of the recent points of view that match tracks."""
+    matches = match_points(view.pose.transform_points(view.points), tracks)
+    residuals_m = matches.residuals_m[matches.scores > 0][-_OFFSET_POINT_COUNT:]
+    return float(abs(residuals_m.sum()) / max(len(residuals_m), 1))
 
 
 def _weigh_tracks(
@@ -77,6 +92,27 @@ def _follow_tracks(
     return weights, scores.astype(np.float64)
 
 
+def _average_tracks(values: NDArray[Any], indices: NDArray[np.int64]) -> NDArray[np.complex128]:
+    sums = np.bincount(indices, values.real) + 1j * np.bincount(indices, values.imag)
+    return np.asarray(sums / np.bincount(indices))
+
+
+def _measure_headways(tracks: RecordArray, indices: NDArray[np.int64]) -> NDArray[np.float64]:
+    """Return by track index the time to the second nearest track in its lane, at its speed."""
+    times_s, positions_m, velocities_m_s = (
+        _average_tracks(tracks[name], indices) for name in ("time_s", "position_m", "velocity_m_s")
+    )
+    speeds_m_s = np.maximum(abs(velocities_m_s), _QUEUE_SPEED_M_S)
+    axes = np.exp(-1j * np.angle(velocities_m_s))[:, None]
+    offsets_m = (positions_m - positions_m[:, None]) * axes
+    headways_s = abs(offsets_m.real / speeds_m_s[:, None] - (times_s - times_s[:, None]).real)
+    is_in_lane = (abs(offsets_m.imag) < _LANE_HALF_WIDTH_M) & ((velocities_m_s * axes).real >= 0)
+    # A vehicle that was occluded has several tracks.
+    is_in_lane &= headways_s > 3 * _GATE_S
+    headways_s = np.pad(np.where(is_in_lane, headways_s, np.inf), (0, 2), constant_values=np.inf)
+    return np.sort(headways_s[:-2])[:, 1]
+
+
 def count_tracks(view: View, pose: Pose, tracks: RecordArray) -> TrackCounts:
     """Compare pose with view.pose, from the time after which pose is better by the most points.
 
@@ -103,10 +139,10 @@ def count_tracks(view: View, pose: Pose, tracks: RecordArray) -> TrackCounts:
     visible *= (new_weights == 0) & (old_weights == 0)
     is_vehicle = tracks["category"][first_rows] == VEHICLE_CATEGORY
     lost = old_weights * (new_scores < _WORSE_SHARE * old_scores)
-    velocities_m_s = np.zeros(len(object_ids), np.complex128)
-    np.add.at(velocities_m_s, indices, tracks["velocity_m_s"].astype(complex))
-    directions = np.exp(1j * np.angle(velocities_m_s))
-    return TrackCounts(object_ids, is_vehicle, directions, gained, lost, visible + gained)
+    directions = np.exp(1j * np.angle(_average_tracks(tracks["velocity_m_s"], indices)))
+    rates = np.where(is_vehicle, _GATE_S / _measure_headways(tracks, indices), _MAX_CHANCE_RATE)
+    rates = rates.clip(_MIN_CHANCE_RATE, _MAX_CHANCE_RATE)
+    return TrackCounts(object_ids, is_vehicle, directions, rates, gained, lost, visible + gained)
 
 
 def merge_counts(items: list[TrackCounts]) -> TrackCounts:
@@ -120,13 +156,17 @@ def merge_counts(items: list[TrackCounts]) -> TrackCounts:
 def compute_log_ratio(counts: TrackCounts) -> float:
     """Return the binomial log-likelihood ratio of the gained tracks, against chance."""
     total = -_LOST_TRACK_COST * counts.lost.sum()
-    for is_vehicle, chance_rate in enumerate(_CHANCE_RATES):
+    for is_vehicle, min_log_ratio in enumerate(_MIN_LOG_RATIOS):
         rows = counts.is_vehicle == is_vehicle
-        gained, visible = counts.gained[rows].sum(), counts.visible[rows].sum()
-        rate = min(max(gained / max(visible, 1e-6), _MIN_DETECTION_RATE), 0.95)
-        log_ratio = gained * math.log(rate / chance_rate)
-        log_ratio += (visible - gained) * math.log((1 - rate) / (1 - chance_rate))
-        total += max(log_ratio, _MIN_LOG_RATIOS[is_vehicle])
+        gained, visible, chances = (
+            counts.gained[rows],
+            counts.visible[rows],
+            counts.chance_rates[rows],
+        )
+        rate = min(max(gained.sum() / max(visible.sum(), 1e-6), _MIN_DETECTION_RATE), 0.95)
+        log_ratio = gained @ np.log(rate / chances)
+        log_ratio += (visible - gained) @ np.log((1 - rate) / (1 - chances))
+        total += max(log_ratio, min_log_ratio)
     return float(total)
 
 
@@ -146,4 +186,5 @@ def count_arrivals(view: View, pose: Pose, tracks: RecordArray) -> TrackCounts:
     indices = np.unique(tracks["object_id"], return_inverse=True)[1]
     ends_s = np.full(len(tracks), np.inf)
     np.minimum.at(ends_s, indices[is_slow], tracks["time_s"][is_slow])
-    return count_tracks(view, pose, tracks.compress(tracks["time_s"] < ends_s[indices]))
+    counts = count_tracks(view, pose, tracks.compress(tracks["time_s"] < ends_s[indices]))
+    return counts._replace(chance_rates=np.maximum(counts.chance_rates, _MIN_ARRIVAL_CHANCE_RATE))

@@ -22,6 +22,7 @@ from polefuse.fusion.calibration.proposals.evidence import (
     count_tracks,
     find_matched_points,
     is_one_way,
+    measure_offset,
     merge_counts,
 )
 from polefuse.fusion.calibration.proposals.search import Candidate, Fault, search_poses
@@ -39,13 +40,14 @@ _MIN_VISIBLE_COUNT: Final = 5.0
 _MAX_POINT_COUNT: Final = 256
 _TYPICAL_SPEED_M_S: Final = 10.0
 _DISTINCT_M: Final = 1.5
-# The log-likelihood ratios that a change needs. A vehicle adds up to 2.9.
+# The log-likelihood ratios that a change needs. A vehicle adds up to 3.9.
 _WITHDRAWAL_THRESHOLD: Final = 2.8  # for a return to the accepted values
 _VERIFIED_THRESHOLD: Final = 7.0  # for poles that are known to share road users
 _SMALL_FAULT_THRESHOLD: Final = 4.5  # for their turn or latency, if it cannot reach a follower
 _SMALL_M: Final = 7.0
 _THRESHOLD: Final = 8.0
-_VERIFICATION_THRESHOLD: Final = 5.5  # for the estimates as they are
+_TWO_WAY_THRESHOLD: Final = 5.5  # for a verification or a small fault, in several directions
+_MAX_VERIFIED_OFFSET_M: Final = 0.7  # a wrong survey inflates the noise, and with it the gates
 _REMOUNTED_THRESHOLD: Final = 13.0  # for a turn with a longer shift than _REMOUNTED_M
 _REMOUNTED_M: Final = 12.0
 _MIN_POLE_SPACING_M: Final = 3.0
@@ -80,8 +82,11 @@ def verify_pair(state: CalibrationState, group: Record, member: int, witness: in
     if min(len(view.points), len(tracks)) >= _MIN_POINT_COUNT:
         counts = count_tracks(view, view.pose, tracks)
         visible_count = counts.visible.sum()
-        counts = count_arrivals(view, view.pose, tracks) if is_one_way(counts) else counts
-        pairs["is_verified"][index] |= compute_log_ratio(counts) > _VERIFICATION_THRESHOLD
+        threshold = _TWO_WAY_THRESHOLD
+        if is_one_way(counts):  # A survey that is one lane off also joins adjacent lanes.
+            counts, threshold = count_arrivals(view, view.pose, tracks), _THRESHOLD
+        if compute_log_ratio(counts) > threshold:
+            pairs["is_verified"][index] |= measure_offset(view, tracks) < _MAX_VERIFIED_OFFSET_M
     pairs["agreement"][index] *= pairs["is_verified"][index]
     return bool(visible_count > _MIN_VISIBLE_COUNT and not pairs["is_verified"][member, witness])
 
@@ -198,23 +203,24 @@ class PairSearch:
 
     def _weigh_evidence(self, candidate: Candidate, counts: TrackCounts) -> float:
         """Return the log-likelihood ratio of candidate as a share of the one that it needs."""
-        threshold = _REMOUNTED_THRESHOLD if self._is_remounted(candidate) else _THRESHOLD
+        if candidate.fault is Fault.NONE:
+            return compute_log_ratio(counts) / _WITHDRAWAL_THRESHOLD
+        view, witness = self._views[self._suspect], self._views[self._witness]
+        is_small = measure_distance(candidate.pose, view.pose) < _SMALL_M
         # The remaining sensors of a partly blind pole may watch other lanes.
         rows = self._rows[[self._suspect, self._witness]]
         is_related = self._pairs["is_verified"][self._suspect, self._witness]
-        if candidate.fault is Fault.NONE:
-            threshold = _WITHDRAWAL_THRESHOLD
-        elif is_related and not self._state.monitors["is_partly_blind"][rows].any():
-            is_small = measure_distance(candidate.pose, self._views[self._suspect].pose) < _SMALL_M
-            is_small &= candidate.fault in (Fault.LATENCY, Fault.TURN)
-            threshold = _SMALL_FAULT_THRESHOLD if is_small else _VERIFIED_THRESHOLD
+        is_related &= not self._state.monitors["is_partly_blind"][rows].any()
+        threshold = _REMOUNTED_THRESHOLD if self._is_remounted(candidate) else _THRESHOLD
+        threshold = _VERIFIED_THRESHOLD if is_related else threshold
+        if is_small and is_related and candidate.fault in (Fault.LATENCY, Fault.TURN):
             # If the estimate were right, such a candidate would lose tracks, so misses add nothing.
-            counts = counts._replace(visible=counts.gained) if is_small else counts
-        elif is_one_way(counts) and candidate.fault is not Fault.LATENCY:
-            # The pose may join adjacent lanes.
-            witness = self._views[self._witness]
-            tracks = witness.list_tracks(witness.pose)
-            counts = count_arrivals(self._views[self._suspect], candidate.pose, tracks)
+            counts, threshold = counts._replace(visible=counts.gained), _SMALL_FAULT_THRESHOLD
+        elif not is_one_way(counts):
+            threshold = _TWO_WAY_THRESHOLD if is_small else threshold
+        elif not (is_small and (is_related or candidate.fault is Fault.LATENCY)):
+            # The pose may join adjacent lanes, or each vehicle of a queue with another.
+            counts = count_arrivals(view, candidate.pose, witness.list_tracks(witness.pose))
         return compute_log_ratio(counts) / threshold
 
     def _adopt_candidate(
