@@ -63,6 +63,7 @@ _TYPICAL_COST: Final = 4.0
 _REFUTATION: Final = 16.0  # a trial ends if its missing evidence times its sightings exceeds this
 _USUAL_MEMORY: Final = 50  # in sightings
 _MIN_USUAL_COUNT: Final = 4  # a pole's first uploads may show different objects
+_MIN_MATCH_RATE: Final = 0.3  # random tokens match less, and fit some motion by chance
 _MIN_NOVEL_SHARE: Final = 0.25
 _MAX_NOVEL_SHARE: Final = 0.6
 _NO_MOTION: Final = Motion(0j, 0.0, 0.0, 0.0)
@@ -174,6 +175,7 @@ def _advance_trial(state: CalibrationState, group: Record, member: int, trial: R
     row, frame = group.pole_rows[member], state.scene[0].frame
     monitor = state.monitors[row]
     is_established = monitor.usual_count >= _MIN_USUAL_COUNT
+    is_established &= monitor.usual_match_rate > _MIN_MATCH_RATE
     is_extended = _extend_trial(trial, monitor, state.sightings[row], frame)
     # The other poles may confirm a motion later.
     if is_extended or trial.evidence > _MIN_OWN_EVIDENCE:
