@@ -30,6 +30,7 @@ _NO_OBJECT_WEIGHT: Final = 0.1
 _YOLO_PADDING: Final = 114 / 255
 _MAX_OVERLAP: Final = 0.6  # intersection over union, of two boxes of one kind
 _MAX_BOX_COUNT: Final = 100
+_DEFAULT_MAX_THREAD_COUNT: Final = 4  # More gain little, and on a shared machine they add delay.
 _DEFAULT_MASK_SIZE: Final = 64
 
 
@@ -44,7 +45,9 @@ class Boxes(NamedTuple):
 def _open_session(settings: DetectorSettings) -> Any:
     cv2.setNumThreads(0)  # The cores are the model's, and OpenCV's calls are too short to share.
     options = onnxruntime.SessionOptions()
-    options.intra_op_num_threads = settings.thread_count or len(os.sched_getaffinity(0))
+    options.intra_op_num_threads = settings.thread_count or min(
+        len(os.sched_getaffinity(0)), _DEFAULT_MAX_THREAD_COUNT
+    )
     options.add_session_config_entry("session.intra_op.allow_spinning", "0")
     if not Path(settings.model).is_file():
         raise InputError("no such file")

@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.results.chunks import write_rows
 from polefuse.results.column_code import (
     MIN_WORD_COUNT,
@@ -56,6 +56,14 @@ _SHORT_HEADER: Final = struct.Struct("<B?HII5I")
 _HEADERS: Final = {2: _SHORT_HEADER, 3: _SHORT_HEADER, FORMAT_VERSION: _HEADER}
 _HEADER_BYTES, _SHORT_HEADER_BYTES = _HEADER.size, _SHORT_HEADER.size
 _WORD_BYTES: Final = 8
+# The edges of rectangles are stored as their ranks in this order, so that the usual ones, of blocks
+# and then of cells, need few bits. Changing it changes the format.
+_MAX_EDGE_M: Final = 42
+_EDGES_M: Final = np.array(
+    sorted(range(-_MAX_EDGE_M, _MAX_EDGE_M + 1), key=lambda edge_m: (edge_m % 2, edge_m % 6 > 0)),
+    np.int16,
+)
+_EDGE_CODES: Final = (np.argsort(_EDGES_M) - _MAX_EDGE_M).astype(np.int16)
 _HAS_RESULT_OFFSET: Final = 1
 _CHECKSUM: Final = struct.Struct("<I")
 # The CRC-32 of any bytes that end with the CRC-32 of the others.
@@ -67,19 +75,40 @@ def allocate_words(table_bytes: int) -> bytearray:
     return bytearray(_WORD_BYTES * compute_max_word_count(table_bytes, len(_FIELD_NAMES)))
 
 
+@internal_kernel
+def _count_content_bytes(row_counts: tuple[int, ...]) -> int:
+    byte_count = 0
+    for index in range(len(row_counts)):
+        byte_count += _ROW_BYTES[index] * row_counts[index]
+    return byte_count
+
+
+@internal_kernel
+def _translate_edge(edge: np.int16, table: NDArray[np.int16]) -> np.int16:
+    return np.int16(table[edge + _MAX_EDGE_M]) if -_MAX_EDGE_M <= edge <= _MAX_EDGE_M else edge
+
+
+@internal_kernel
+def _translate_edges(rectangles: Rows, table: NDArray[np.int16]) -> None:
+    for row in rectangles:
+        row["west_m"] = _translate_edge(row["west_m"], table)
+        row["south_m"] = _translate_edge(row["south_m"], table)
+        row["east_m"] = _translate_edge(row["east_m"], table)
+        row["north_m"] = _translate_edge(row["north_m"], table)
+
+
 @kernel
 def encode_all_tables(tables: Tables, words: bytearray) -> Encoding:
     """Write OutcomeRows.tables to words, and return the values that finish_outcome needs."""
     results, objects, hazards, poles, tokens, impairments, rectangles = tables
     first_counts = len(results), len(hazards), len(objects), len(poles), len(tokens)
     row_counts = (*first_counts, len(impairments), len(rectangles))
-    byte_count = 0
-    for index in range(len(row_counts)):
-        byte_count += _ROW_BYTES[index] * row_counts[index]
-    content = np.empty(byte_count, np.uint8)
+    content = np.empty(_count_content_bytes(row_counts), np.uint8)
     end = write_rows(content, write_rows(content, 0, results), hazards)
     end = write_rows(content, write_rows(content, write_rows(content, end, objects), poles), tokens)
-    write_rows(content, write_rows(content, end, impairments), rectangles)
+    end = write_rows(content, end, impairments)
+    write_rows(content, end, rectangles)
+    _translate_edges(content[end:].view(RECTANGLE_ROW), _EDGE_CODES)
     word_count = encode_tables(content, _STORED_FIELDS, row_counts, np.frombuffer(words, np.uint64))
     has_result = False
     for result in results:
@@ -150,6 +179,9 @@ def _decode_content(
     body = np.frombuffer(packed, np.uint8)[header_bytes:][: _WORD_BYTES * word_count]
     content = np.zeros(byte_count, np.uint8)
     decode_tables(content, fields, row_counts, body.view(np.uint64))
+    if byte_count == _count_content_bytes(row_counts):
+        start = byte_count - _ROW_BYTES[-1] * row_counts[-1]
+        _translate_edges(content[start:].view(RECTANGLE_ROW), _EDGES_M)
     if version == 2:
         end = _ROW_BYTES[0] * row_counts[0]
         for result in content[:end].view(RESULT_ROW):

@@ -12,7 +12,12 @@ from numpy.typing import NDArray
 
 from polefuse.constants import MAX_POLES_PER_INTERSECTION, SCORED_RADIUS_M
 from polefuse.jit import internal_kernel, kernel
-from polefuse.results.coverage import ALL_USERS_MASK, PEDESTRIAN_BIT, VEHICLE_BIT, WHOLE_AREA_M
+from polefuse.results.coverage import (
+    ALL_USERS_MASK,
+    PEDESTRIAN_BIT,
+    VEHICLE_BIT,
+    WHOLE_AREA_M,
+)
 
 CELL_SIZE_M: Final = 2
 _HALF_WIDTH_M: Final = CELL_SIZE_M * (int(SCORED_RADIUS_M) // CELL_SIZE_M + 1)
@@ -23,6 +28,7 @@ _AXIS_M: Final = CELL_SIZE_M * (np.arange(_SIDE_COUNT) + 0.5) - _HALF_WIDTH_M
 CELL_CENTRES_M: Final = _AXIS_M + 1j * _AXIS_M[:, None]  # [row, column]
 # While all poles work, traffic vouches for blocks of this many cells a side, to keep results short.
 _BLOCK_CELL_COUNT: Final = 3
+_SIDE_BLOCK_COUNT: Final = _SIDE_COUNT // _BLOCK_CELL_COUNT
 assert _SIDE_COUNT % _BLOCK_CELL_COUNT == 0
 NO_CELL: Final = -1
 _HISTORY_LENGTH: Final = 8
@@ -138,29 +144,44 @@ def _mark_cells_with_fault(
             user_masks[row, column] = ALL_USERS_MASK - seen_mask
 
 
-@internal_kernel
+@kernel
+def _find_visited_blocks(cells: Cells, pole_mask: int) -> NDArray[np.uint8]:
+    """Return [block row, block column]: the users whom the poles of pole_mask are seen to detect.
+
+    A road between two pavements has few pedestrians, so those of adjacent blocks count there.
+    """
+    pole_bits = _EACH_BYTE * np.uint64(pole_mask)
+    visited = np.zeros((2, _SIDE_BLOCK_COUNT + 2, _SIDE_BLOCK_COUNT + 2), np.bool_)
+    for layer in range(2 if pole_mask else 0):
+        for row in range(_SIDE_COUNT):
+            blocks = visited[layer, 1 + row // _BLOCK_CELL_COUNT]
+            for column in range(_SIDE_COUNT):
+                blocks[1 + column // _BLOCK_CELL_COUNT] |= cells[layer, row, column] & pole_bits > 0
+    seen_masks = np.empty((_SIDE_BLOCK_COUNT, _SIDE_BLOCK_COUNT), np.uint8)
+    for row in range(_SIDE_BLOCK_COUNT):
+        for column in range(_SIDE_BLOCK_COUNT):
+            is_faced = visited[VEHICLE_LAYER, row + 1, column + 1]
+            is_faced |= visited[PEDESTRIAN_LAYER, row + 1, column + 1]
+            has_pedestrians = False
+            for near_row in range(row, row + 3):
+                for near_column in range(column, column + 3):
+                    has_pedestrians |= visited[PEDESTRIAN_LAYER, near_row, near_column]
+            seen_masks[row, column] = is_faced * (VEHICLE_BIT | has_pedestrians * PEDESTRIAN_BIT)
+    return seen_masks
+
+
+@kernel
 def _mark_cells_without_fault(
     cells: Cells, faced_masks: NDArray[np.uint8], poles: PoleMasks, user_masks: NDArray[np.uint8]
 ) -> None:
     """Nothing that was recorded is missed now, so one observation vouches for its block."""
-    undeclared_bits = _EACH_BYTE * np.uint64(poles.undeclared)
-    for south in range(0, _SIDE_COUNT, _BLOCK_CELL_COUNT):
-        for west in range(0, _SIDE_COUNT, _BLOCK_CELL_COUNT):
-            block_mask = ALL_USERS_MASK
-            for row in range(south, south + _BLOCK_CELL_COUNT):
-                for column in range(west, west + _BLOCK_CELL_COUNT):
-                    if cells[VEHICLE_LAYER, row, column] & undeclared_bits:
-                        block_mask &= PEDESTRIAN_BIT
-                    if cells[PEDESTRIAN_LAYER, row, column] & undeclared_bits:
-                        block_mask = 0
-            for row in range(south, south + _BLOCK_CELL_COUNT):
-                for column in range(west, west + _BLOCK_CELL_COUNT):
-                    sees_vehicles = faced_masks[VEHICLE_LAYER, row, column] & poles.working != 0
-                    sees_pedestrians = (
-                        faced_masks[PEDESTRIAN_LAYER, row, column] & poles.working != 0
-                    )
-                    seen_mask = sees_vehicles * VEHICLE_BIT | sees_pedestrians * PEDESTRIAN_BIT
-                    user_masks[row, column] = block_mask & ~seen_mask
+    seen_masks = _find_visited_blocks(cells, poles.undeclared)
+    for row in range(_SIDE_COUNT):
+        for column in range(_SIDE_COUNT):
+            seen_mask = seen_masks[row // _BLOCK_CELL_COUNT, column // _BLOCK_CELL_COUNT]
+            seen_mask |= (faced_masks[VEHICLE_LAYER, row, column] > 0) * VEHICLE_BIT
+            seen_mask |= (faced_masks[PEDESTRIAN_LAYER, row, column] > 0) * PEDESTRIAN_BIT
+            user_masks[row, column] = ALL_USERS_MASK - seen_mask
 
 
 @kernel
@@ -170,7 +191,7 @@ def find_unobserved_area(
     """Fill rectangles [MAX_RECTANGLE_COUNT, 5] with what no working pole is known to see.
 
     faced_masks [MAP_SHAPE] holds the poles that declare each cell. A row of rectangles holds west,
-    south, east and north in metres, and the user mask. Those of one kind of user do not overlap.
+    south, east and north in metres, and the user mask. They do not overlap.
     Return their count.
     """
     user_masks, count = np.empty((_SIDE_COUNT, _SIDE_COUNT), np.uint8), 0
@@ -178,37 +199,35 @@ def find_unobserved_area(
         _mark_cells_with_fault(cells, faced_masks, poles, user_masks)
     else:
         _mark_cells_without_fault(cells, faced_masks, poles, user_masks)
-    for user_bit in (VEHICLE_BIT, PEDESTRIAN_BIT):
-        for south in range(_SIDE_COUNT):
-            for west in range(_SIDE_COUNT):
-                if not user_masks[south, west] & user_bit:
-                    continue
-                if count == MAX_RECTANGLE_COUNT:
-                    for index, edge_m in enumerate(WHOLE_AREA_M):
-                        rectangles[0, index] = edge_m
-                    rectangles[0, 4] = ALL_USERS_MASK
-                    return 1
-                east, north = _take_rectangle(user_masks, user_bit, west, south)
-                for index, edge in enumerate((west, south, east, north)):
-                    rectangles[count, index] = edge * CELL_SIZE_M - _HALF_WIDTH_M
-                rectangles[count, 4] = user_bit
-                count += 1
+    for south in range(_SIDE_COUNT):
+        for west in range(_SIDE_COUNT):
+            user_mask = user_masks[south, west]
+            if not user_mask:
+                continue
+            if count == MAX_RECTANGLE_COUNT:
+                for index, edge_m in enumerate(WHOLE_AREA_M):
+                    rectangles[0, index] = edge_m
+                rectangles[0, 4] = ALL_USERS_MASK
+                return 1
+            east, north = _take_rectangle(user_masks, west, south)
+            for index, edge in enumerate((west, south, east, north)):
+                rectangles[count, index] = edge * CELL_SIZE_M - _HALF_WIDTH_M
+            rectangles[count, 4] = user_mask
+            count += 1
     return count
 
 
 @internal_kernel
-def _take_rectangle(
-    user_masks: NDArray[np.uint8], user_bit: int, west: int, south: int
-) -> tuple[int, int]:
-    """Clear user_bit in a rectangle from a marked corner, and return its east and north ends."""
-    east, north = west, south
-    while east < _SIDE_COUNT and user_masks[south, east] & user_bit:
+def _take_rectangle(user_masks: NDArray[np.uint8], west: int, south: int) -> tuple[int, int]:
+    """Clear a rectangle of cells with its corner's mask, and return its east and north ends."""
+    east, north, user_mask = west, south, user_masks[south, west]
+    while east < _SIDE_COUNT and user_masks[south, east] == user_mask:
         east += 1
     while north < _SIDE_COUNT:
         for column in range(west, east):
-            if not user_masks[north, column] & user_bit:
+            if user_masks[north, column] != user_mask:
                 return east, north
         for column in range(west, east):
-            user_masks[north, column] -= user_bit
+            user_masks[north, column] = 0
         north += 1
     return east, north

@@ -28,8 +28,9 @@ from polefuse.sector.coverage.impairments import NOT_IMPAIRED, Reasons
 from polefuse.sector.coverage.learning import create_trails, observe_frame
 from polefuse.wire.field_of_view import Declaration
 
-# While the same poles work, an area follows its map at this period.
-_REFRESH_FRAMES: Final = 10
+# While the same poles work, an area follows its map at these periods. Without a fault it can only
+# shrink, so a delay is safe.
+_FAULT_REFRESH_FRAMES, _REFRESH_FRAMES = 10, 30
 # Each takes about 0.3 ms, and a new owner has those of all its poles to apply.
 _MAX_DECLARATIONS_PER_FRAME: Final = 8
 # A map is valid for poses that differ by less than this from those under which it was learned.
@@ -96,7 +97,8 @@ def _build_tables(
                 pole_offsets[row + 1] += 1
         working_mask = working_masks[row]
         if working_mask and not is_incomplete[row]:
-            is_stale = (frame + row) // _REFRESH_FRAMES != (area["frame"] + row) // _REFRESH_FRAMES
+            period = _FAULT_REFRESH_FRAMES if impaired_masks[row] else _REFRESH_FRAMES
+            is_stale = (frame + row) // period != (area["frame"] + row) // period
             if is_stale or area["working_mask"] != working_mask:
                 undeclared_mask = working_mask & ~area["declared_mask"]
                 area["count"] = find_unobserved_area(
