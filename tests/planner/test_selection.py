@@ -14,7 +14,8 @@ from polefuse.planner.hints import (
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.summaries import decode_summaries
 from polefuse.pole.selection import TokenSelector
-from polefuse.pole.tracker import NO_ROW, TOKEN, TOKEN_SOURCE, TrackedView
+from polefuse.pole.tracker import TOKEN, TOKEN_SOURCE, TrackedView
+from polefuse.pole.tracks import NO_ROW
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.sizes import compute_upload_wire_bytes
 

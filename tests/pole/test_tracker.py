@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from polefuse.constants import FRAME_PERIOD_NS
-from polefuse.pole.tracker import NO_ROW
+from polefuse.pole.tracks import NO_ROW
 from polefuse.pole.views import ViewMonitor
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.labelled_tokens import get_token_object_ids

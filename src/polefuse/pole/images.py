@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.overlap import find_duplicates
-from polefuse.pole.tracker import LIKELY_SALIENCE, NO_ROW, TrackedView
+from polefuse.pole.tracker import LIKELY_SALIENCE, TrackedView
+from polefuse.pole.tracks import NO_ROW
 from polefuse.wire.view_code import (
     AGE_STEP_NS,
     MAX_EVIDENCE_AGE_NS,

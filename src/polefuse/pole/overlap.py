@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from polefuse.constants import BUS, SECOND_NS
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.value import Record, Records
-from polefuse.pole.tracker import LIKELY_SALIENCE, NO_ROW, is_finite
+from polefuse.pole.tracker import LIKELY_SALIENCE
+from polefuse.pole.tracks import NO_ROW, is_finite
 from polefuse.wire.view_code import AGE_STEP_NS
 
 _AGE_STEP_S: Final = AGE_STEP_NS / SECOND_NS

@@ -32,7 +32,8 @@ from polefuse.pole.ranking import (
     TOKEN_FEATURES,
     describe_token,
 )
-from polefuse.pole.tracker import LIKELY_SALIENCE, NO_ROW, TOKEN, TrackedView
+from polefuse.pole.tracker import LIKELY_SALIENCE, TOKEN, TrackedView
+from polefuse.pole.tracks import NO_ROW
 from polefuse.wire.grant import Grant, GrantLimits
 from polefuse.wire.sizes import (
     MAX_DATAGRAM_TOKEN_BYTES,

@@ -20,7 +20,8 @@ from polefuse.pole.encoder import (
 )
 from polefuse.pole.images import Image, PoleView, combine_images
 from polefuse.pole.sensor_clock import SensorClock
-from polefuse.pole.tracker import TokenTracker, TrackedView, is_finite
+from polefuse.pole.tracker import TokenTracker, TrackedView
+from polefuse.pole.tracks import is_finite
 from polefuse.wire.field_of_view import FieldOfView
 from polefuse.wire.view_code import MAX_VIEW_AGE_NS, ViewState
 

@@ -16,7 +16,8 @@ from polefuse.evaluation.columns import Columns, concatenate_columns
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.pole.encoder import EncoderOutput
 from polefuse.pole.images import take_view
-from polefuse.pole.tracker import NO_ROW, TOKEN, TOKEN_SOURCE
+from polefuse.pole.tracker import TOKEN, TOKEN_SOURCE
+from polefuse.pole.tracks import NO_ROW
 from polefuse.pole.views import ViewMonitor
 from polefuse.simulation.batched.code_cache import allocate_code_cache
 from polefuse.simulation.batched.uploads import VIEW_STATE, Views
