@@ -12,7 +12,40 @@ with one pole cut off per intersection it puts every detector of the city on con
 | Option | Verdict |
 |---|---|
 | Always report what no pole has been seen to cover | Rejected without building it. Buildings never have traffic, so every result would be incomplete and half as large again. A lane without traffic since the last restart would call constantly although every pole works. |
-| Report that only while a pole is impaired | Chosen. With all poles working, an area that none faces goes unreported, as before. Traffic cannot tell it from an area that nobody enters; a declared field of view could. |
+| Report that only while a pole is impaired | Chosen at first, and replaced as described below. With all poles working, an area that none faces goes unreported, as before. Traffic cannot tell it from an area that nobody enters; a declared field of view could. |
+
+## While all poles work
+
+The first design left a wrong answer: an area that no sensor faced read as an empty road for as long as every pole worked. The mistake in
+rejecting the first option was to tie the area to `is_incomplete`. Now every result has the area, the flag still means a fault, and sensors can declare their fields.
+
+Traffic cannot tell a blind spot from an empty lane, so such an area is `is_provisional`. A zone in it calls after 300 s, like a controller's own no-activity
+diagnostic. Calling at once would put every zone on call after each restart of all nodes, and never calling would starve a phase.
+After 128 s of traffic, 0.1% of the vehicle zones and 2.8% of the pedestrian zones were still in such an area.
+
+| How a declaration reaches the sector | Verdict |
+|---|---|
+| In the site file | It would survive everything, but the calibration yields it on the pole, and each change would need a site change. Not built. |
+| In uploads | It costs tokens, does not fit small grants, and reaches only the owner. Not built. |
+| In hello slots, with receipts and a resend after a replica's restart | Built, and it failed. With all paths open, the clock samples every third slot go to the same one of three replicas, so the pole never heard of the others' restarts. |
+| In hello slots, repeated without end | Chosen. It has no state to lose, and changes no existing datagram, so the protocol keeps its version. A first attempt sent only while granted, which at the smallest budget was never. |
+
+| Form of a healthy site's area, after 120 s | Rectangles | Stored bytes per result |
+|---|--:|--:|
+| None | 0 | 391 |
+| Blocks of 6 m, with rectangles for each kind | 26 | 482 |
+| One rectangle for both kinds where possible | 20 | 465 |
+| The same with overlapping, largest-first rectangles; also free beyond 38 m | 19; 19 | 461; 460 |
+| One rectangle for both, and pedestrians in an adjacent block count on a road with traffic | 15 | 444 |
+| The same, with edges stored by rank (chosen; 387 without an area in this sample) | 15 | 420 |
+| One layer for both kinds | 10 | 425 without ranks. Rejected: a lane would vouch for the kerb beside it. |
+
+A flag for edges in units of 6 m was tried before the ranks. It made the column code lose arbitrary masks, which its round-trip test found.
+Finding the area costs 0.3 µs per result and packing it 0.8 µs; rendering changed by less than the noise.
+
+**Open.** On a real video, a standing car that the image's border cut was scored 0.45 to 0.6, 54 m from the only pole and 4 m from a truck. Fusion never listed it,
+while the omission monitor held it for likely, so the whole area was incomplete in 251 of 709 results. Slightly different uncertainties gave 2 of 709.
+Generated boxes with those scores and positions did not reproduce it.
 
 ## What a map holds
 

@@ -1,0 +1,47 @@
+# A camera without programming
+
+**Problem.** A user had to write the video loop, the detector and the projection. The usual projection, of a box's bottom edge, gave up to 29% false
+vehicles on a real junction, because cameras on different sides disagree by metres. `docs/operating/cameras.md` has the design and the current figures.
+
+## From a box to a footprint
+
+| Option | Verdict |
+|---|---|
+| The bottom edge through a homography | On generated boxes, cars are 2.0 m off and buses 4.8 m. For real pedestrians it is as good as the fit: 0.26 m against 0.28 m. |
+| The box's centre at half the height, dropping cut boxes | Not built. A dropped box at the border is a missed road user in an area that counts as observed. |
+| Fit a body to the four edges, for eight headings | Chosen: 0.3 m and 0.9 m, and 0.5 m and 1.2 m for cut boxes. It needs a pinhole model, so the points also determine the focal length. |
+
+The fit's own covariance held only 89% of the buses within three sigmas, and gave 0.35 m for a box that filled the image. A share of the body's
+diagonal for each cut edge corrects both. No real vehicle truth was available to check any of this.
+
+## The detector's scores
+
+DETR at 512 × 384 gave 44 false pedestrians per 100 at a score of 0.5 in the first half of PETS 2009. The guess that they were second boxes was wrong: suppression from an overlap
+of 0.4 instead of 0.6, or by containment, removed at most a third. DETR is trained with a weight of 0.1 on "no object", which multiplies its odds by ten. Undoing that gives 6 false
+and 9 missed there, instead of 44 and 6. Replayed through one pole's fusion, the results had 7.3 false and 4.8 missed per 100 at 10 Hz, and 9.3 and 7.9 at 3.3 Hz with 0.35 s of latency.
+
+The first score was 87 missed per 100. The control points and the truth's pole are about 1 m and 1.8° apart, so the benchmark aligns them on the first half.
+
+The published 8-bit export was slower than the float one, 593 ms against 427 ms. D-FINE nano and YOLOS-tiny could not be downloaded, so `rt-detr` and `yolo` are tested only with generated models.
+
+## CPU time besides the model
+
+| Step, for 20 boxes from 1440 × 1080 | Before, ms | After, ms | Change |
+|---|--:|--:|---|
+| Footprints | 6.6 | 1.6 | A kernel instead of NumPy on axes of length 3 and 4 |
+| Resizing | 3.6 | about 1.6 | Resize first, then convert to RGB |
+| Normalization and decoding | 2.6 | 1.3 | Multiply into the input tensor; no OpenCV threads |
+| Image checks | 2.5 | 1.2 | OpenCV's transforms instead of NumPy's, and samples for the checksum |
+| Everything, with the encoder | 17.6 | 7.0 | 8.7 when the model runs in between |
+
+## Knocks and frozen images
+
+Phase correlation of edge images in 15 tiles needs no features, and survived a darkened, noisy copy of the real scene with 11 tiles above 0.2. A threshold of 0.12 failed: unrelated tiles reach 0.17,
+and three of them sometimes agreed with no shift. The reference is the calibration's snapshot, so a knock while the agent is stopped is found too. No real night images were available.
+
+An image counts as frozen only if it repeats exactly. A tolerance would also find re-encoded freezes sooner, but would make a still street blind.
+
+## Time
+
+MediaMTX sent its first RTCP sender report up to 10 s after the connection, so arrival times are always needed too. The earliest arrival relative to the presentation times removes jitter and backlog.
+A camera's clock is accepted only if it fits that estimate, since cameras often run without NTP.
