@@ -32,3 +32,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The GTFS-realtime feeds of {{ $labels.instance }} are unreadable or give no delays, so buses do not request priority"
+      - alert: PolefuseZonesDeleted
+        expr: polefuse_controller_zones == 0 and max_over_time(polefuse_controller_zones[1h]) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The map has lost all detector zones of controller {{ $labels.controller }}, which now sees an empty road"

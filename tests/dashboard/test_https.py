@@ -53,3 +53,18 @@ def test_dashboard_reads_every_node_over_https(cluster):
         expect(page.locator("#ranking > [data-state=abstain]")).to_have_count(2, timeout=TIMEOUT_MS)
         assert page.url.startswith("https://")
         assert cluster.token not in page.url
+
+
+@pytest.mark.skipif(CHROMIUM_PATH is None, reason="Chromium is not on PATH")
+def test_map_editor_saves_over_https(cluster):
+    token = cluster.directory.load_token("admin")
+    with launch_browser() as browser:
+        page = browser.new_page(ignore_https_errors=True)
+        page.goto(f"{cluster.get_urls()[1]}/dashboard/map_editor.html#token={token}")
+        expect(page.locator("#hint")).to_contain_text("Click a feature", timeout=TIMEOUT_MS)
+        page.locator("#tools [data-kind=ignore]").click()
+        for x, y in ((300, 300), (400, 300), (400, 400), (300, 300)):
+            page.mouse.click(x, y)
+        page.locator("#save-map").click()
+        expect(page.locator("#save-state")).to_contain_text("Saved", timeout=TIMEOUT_MS)
+    assert '"ignore"' in cluster.run_command("map", "get", 0).stdout

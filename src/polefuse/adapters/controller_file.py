@@ -49,7 +49,7 @@ class PrioritySettings(Record, frozen=True):
     version: Literal[1, 2] = 2
     class_type: Annotated[int, Meta(ge=1, le=10)] = 3
     class_level: Annotated[int, Meta(ge=1, le=10)] = 1
-    min_score: Score = 0.5
+    min_score: Score = 0.7
     max_arrival_s: Annotated[float, Meta(gt=0, le=255)] = 30.0
     max_standing_s: Annotated[float, Meta(ge=0, le=600)] = 30.0
     min_lateness_s: Annotated[float, Meta(ge=-3600, le=3600)] = 60.0

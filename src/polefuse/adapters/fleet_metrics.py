@@ -19,6 +19,7 @@ _CONTROLLER_GAUGES: Final[dict[str, tuple[str, Callable[[ControllerDriver], floa
         "Whether all detectors call, because no recent result has observed a zone.",
         lambda driver: driver.is_fail_safe,
     ),
+    "zones": ("The detector zones in use.", lambda driver: len(driver.session.bank.zones)),
     "unobserved_zones": (
         "The zones that call because no recent result has observed them.",
         lambda driver: len(driver.list_fail_safe_zones()),

@@ -21,6 +21,8 @@ _MAX_DROPOUT_S: Final = 0.5
 _MIN_PULSE_S: Final = 0.07
 # An object that returns to a zone within this time causes no second pulse.
 _PULSE_MEMORY_S: Final = 10.0
+# A pulse counts a road user, so it needs more certainty than a call that only must not miss one.
+_MIN_PULSE_SCORE: Final = 0.7
 _MAX_PENDING_PULSE_COUNT: Final = 5
 
 
@@ -128,6 +130,8 @@ class ZoneState:
             key: visit for key, visit in self._visits.items() if now_s - visit[1] < _PULSE_MEMORY_S
         }
         for item in occupants:
+            if item.score < _MIN_PULSE_SCORE and item.id not in visits:
+                continue
             key = item.id if item.duplicate_of is None or item.id in visits else item.duplicate_of
             first_s = visits.get(key, (now_s,))[0]
             if now_s - first_s >= self._properties.delay_s:

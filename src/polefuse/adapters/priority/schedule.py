@@ -35,13 +35,23 @@ class Vehicle(NamedTuple):
 
 
 class TripDelays(NamedTuple):
+    """update is a TripUpdate. A large feed has 200,000 stops, so they are read only on demand."""
+
     time_s: float
-    delays_s: list[tuple[float, float]]  # with the stop sequence from which each applies
+    update: Any
 
     def get_delay_s(self, stop_sequence: int) -> float:
         """Return the delay at that stop: the one that propagates to it, or else the next one."""
-        earlier = [delay_s for first, delay_s in self.delays_s if first <= stop_sequence]
-        return earlier[-1] if earlier else self.delays_s[0][1]
+        if self.update.HasField("delay"):  # It is the present one, and the stops' are predictions.
+            return float(self.update.delay)
+        selected = None
+        for stop in self.update.stop_time_update:
+            if stop.schedule_relationship != stop.SKIPPED:
+                is_later = not stop.HasField("stop_sequence") or stop.stop_sequence > stop_sequence
+                if is_later and selected is not None:
+                    break
+                selected = stop
+        return math.nan if selected is None else _read_stop_delay_s(selected)
 
 
 class Feed(NamedTuple):
@@ -66,20 +76,6 @@ def _read_stop_delay_s(update: Any) -> float:
     return math.nan
 
 
-def _read_delays(trip: Any, feed_s: float) -> TripDelays:
-    delays_s = [
-        (
-            item.stop_sequence if item.HasField("stop_sequence") else math.inf,
-            _read_stop_delay_s(item),
-        )
-        for item in trip.stop_time_update
-        if item.schedule_relationship != item.SKIPPED
-    ]
-    if trip.HasField("delay"):  # It is the present one, and those of the stops are predictions.
-        delays_s = [(0, float(trip.delay))]
-    return TripDelays(trip.timestamp or feed_s, delays_s or [(0, math.nan)])
-
-
 def parse_feed(content: bytes) -> Feed:
     """Return the positions and the delays of a FeedMessage, or raise InputError."""
     message = gtfs.FeedMessage()
@@ -93,7 +89,7 @@ def parse_feed(content: bytes) -> Feed:
     for entity in (item for item in message.entity if not item.is_deleted):
         if entity.HasField("trip_update"):
             keys = _list_trip_keys(trip := entity.trip_update)
-            delays = _read_delays(trip, feed_s)
+            delays = TripDelays(trip.timestamp or feed_s, trip)
             feed.trips.update(dict.fromkeys(keys, delays))
             if trip.vehicle.id:  # for a position without a trip; the first trip is the current one
                 feed.trips.setdefault(f"\0{trip.vehicle.id}", delays)

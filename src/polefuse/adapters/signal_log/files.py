@@ -19,6 +19,8 @@ from polefuse.maps.geometry import DetectorZone
 
 _FLUSH_INTERVAL_S: Final = 1.0
 _MAX_PENDING_COUNT: Final = 500_000
+_BATCH_COUNT: Final = 2000
+_PROBE_COUNT: Final = 20
 _MAX_ROW_BYTES: Final = 8192
 # By type: the directory, the length of the time's prefix that names a file, and the columns.
 _TABLES: Final[dict[type, tuple[str, int, str]]] = {
@@ -119,14 +121,17 @@ class SignalLog:
         await asyncio.shield(self._flush)
 
     async def _flush_once(self) -> None:
-        records, files, self._pending, self._detector_files = (
-            self._pending,
-            self._detector_files,
-            [],
-            {},
-        )
-        error = await asyncio.to_thread(self._write_files, records, files)
-        self._pending[:0], self._detector_files = records, files | self._detector_files
+        error = self._error
+        while True:
+            # Formatting holds the interpreter's lock, so a failing disk gets only a few records.
+            count = _PROBE_COUNT if error else _BATCH_COUNT
+            records, self._pending = self._pending[:count], self._pending[count:]
+            files, self._detector_files = self._detector_files, {}
+            is_last = len(records) < count
+            error = await asyncio.to_thread(self._write_files, records, files)
+            self._pending[:0], self._detector_files = records, files | self._detector_files
+            if error or is_last:
+                break
         if error != self._error:
             _logger.warning(
                 "the log %s", f"is not written: {error}" if error else "is written again"
