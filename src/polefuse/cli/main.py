@@ -41,6 +41,7 @@ COMMAND_SUMMARIES = {
     "fit": "Fit a model bundle to a recording, or to tokens and labels.",
     "convert-sumo": "Convert a SUMO network and its FCD export to a trajectory file.",
     "ntcip": "Actuate signal controllers' detectors, request bus priority, and log the signals.",
+    "corridor": "Measure the delay of a SUMO corridor whose signals polefuse drives.",
     "simulate-controller": "Run a simulated NTCIP signal controller, to try `ntcip` without one.",
     "mqtt": "Publish results to an MQTT broker as SAE J3224 SDSM JSON.",
 }

@@ -38,6 +38,7 @@ class PriorityServer:
 
     def __init__(self) -> None:
         self.rows: list[PriorityRow] = []
+        self.request_count = 0
 
     def expire_rows(self, unix_s: float) -> None:
         """Remove the rows whose time to live has passed."""
@@ -52,6 +53,7 @@ class PriorityServer:
         if object_id in object_ids.PRIORITY_REQUEST.values():
             if len(self.rows) == _ROW_COUNT:
                 return NO_SUCH_NAME
+            self.request_count += 1
             self.rows.append(row := PriorityRow(key, unix_s + _TIME_TO_LIVE_S))
         if row is None:
             return NO_SUCH_NAME

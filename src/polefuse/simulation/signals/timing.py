@@ -4,8 +4,17 @@ import math
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from enum import Enum
+from typing import NamedTuple
 
 from polefuse.adapters.object_ids import PhaseColumn, Termination
+
+
+class Coordination(NamedTuple):
+    """The first stage is green at least from offset_s to offset_s + green_s in each cycle."""
+
+    cycle_s: float
+    green_s: float
+    offset_s: float
 
 
 @dataclass(frozen=True)
@@ -21,6 +30,11 @@ class TimingPlan:
     walk_s: float = 4.0
     pedestrian_clearance_s: float = 7.0
     max_priority_extension_s: float = 15.0
+    coordination: Coordination | None = None  # for two stages; it replaces max_green_s
+
+    @property
+    def clearance_s(self) -> float:
+        return self.yellow_s + self.red_clearance_s
 
     def find_ring(self, phase: int) -> int:
         """Return the ring of phase, or 0 if the plan lacks it."""
@@ -65,6 +79,7 @@ class ActuatedSignal:
         """Move to now_s, with the phases whose detectors call and those with a request."""
         self._now_s, plan, elapsed_s = now_s, self.plan, now_s - self._start_s
         self._vehicle_calls.update(filter(plan.find_ring, [*vehicle_phases, *priority_phases]))
+        self._vehicle_calls.update(plan.stages[0] if plan.coordination else ())
         self._pedestrian_calls.update(filter(plan.find_ring, pedestrian_phases))
         if self.interval is Interval.GREEN:
             if self._vehicle_calls.intersection(self.phases):
@@ -105,6 +120,8 @@ class ActuatedSignal:
         crossing_s = plan.walk_s + plan.pedestrian_clearance_s if self._walking_phases else 0
         if now_s - self._start_s < max(plan.min_green_s, crossing_s):
             return None
+        if plan.coordination:
+            return self._find_coordinated_termination(plan.coordination, priority_phases)
         if priority_phases.intersection(self.phases):
             is_over = now_s - self._conflict_s >= plan.max_green_s + plan.max_priority_extension_s
             return Termination.MAX_OUT if is_over else None
@@ -113,6 +130,21 @@ class ActuatedSignal:
         if now_s - self._actuation_s >= plan.passage_s:
             return Termination.GAP_OUT
         return Termination.MAX_OUT if now_s - self._conflict_s >= plan.max_green_s else None
+
+    def _find_coordinated_termination(
+        self, coordination: Coordination, priority_phases: set[int]
+    ) -> Termination | None:
+        """Priority takes only the second stage's time above its minimum, so the cycle holds."""
+        plan, (cycle_s, green_s, offset_s) = self.plan, coordination
+        position_s = (self._now_s - offset_s) % cycle_s
+        has_priority = not priority_phases.isdisjoint(plan.stages[0])
+        if self.stage_index == 0:
+            latest_s = max(cycle_s - 2 * plan.clearance_s - plan.min_green_s, green_s)
+            is_due = (latest_s if has_priority else green_s) <= position_s < latest_s + 1
+            return Termination.FORCE_OFF if is_due else None
+        if has_priority or not green_s <= position_s < cycle_s - plan.clearance_s:
+            return Termination.FORCE_OFF
+        return Termination.GAP_OUT if self._now_s - self._actuation_s >= plan.passage_s else None
 
     def _start_next_stage(self, priority_phases: Collection[int]) -> None:
         stages, calls = self.plan.stages, self._vehicle_calls | self._pedestrian_calls

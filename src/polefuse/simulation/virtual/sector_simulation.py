@@ -1,12 +1,13 @@
 """One sector's poles, radio, replicas and subscribers, connected in virtual time."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from random import Random
 
 from polefuse.constants import SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.pole.encoder import EncoderOutput
-from polefuse.replication.interface import Effects, Permit, ReadAnswer
+from polefuse.replication.interface import Decision, Effects, Permit, ReadAnswer
 from polefuse.sector.settings import SectorSettings, build_sector_settings
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.memory_disk import DiskSnapshot
@@ -32,11 +33,15 @@ _HISTORY_ID = 1
 
 
 class SectorSimulation:
-    """Implements FaultTarget for one sector. processes holds the running replicas by node ID."""
+    """Implements FaultTarget for one sector. processes holds the running replicas by node ID.
+
+    report_decision, if set, gets each copy of a decision when a subscriber would.
+    """
 
     def __init__(self, context: SectorContext, world: World, records: RecordBuffer) -> None:
         self.context = context
         self.records = records
+        self.report_decision: Callable[[Decision], None] | None = None
         self.processes: dict[int, ReplicaProcess] = {}
         self.scheduler = scheduler = Scheduler(context.power_on_ns - _FOUNDING_NS)
         self._random = Random(f"nodes {context.scenario.seed} {context.sector.id}")
@@ -167,5 +172,7 @@ class SectorSimulation:
                     source.node,
                     decision,
                 )
+                if self.report_decision:
+                    call_at(now_ns + MAX_ONE_WAY_NS, self.report_decision, decision)
             for answer in effects.read_answers:
                 call_at(now_ns + MAX_ONE_WAY_NS, self._subscribers.receive_answer, answer)

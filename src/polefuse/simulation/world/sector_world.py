@@ -87,15 +87,21 @@ class SectorWorld:
         encode_tokens: TokenEncoder | None = None,
         sensor_model: SensorModel | None = None,
         traffic_model: TrafficModel | None = None,
+        create_traffic: Callable[[NDArray[np.float64]], TrafficSource] | None = None,
     ) -> None:
-        """The models replace the scenario's sensors, traffic.condition and traffic.behaviour."""
+        """The models replace the scenario's sensors, traffic.condition and traffic.behaviour.
+
+        create_traffic gets the intersections' centres, and replaces the scenario's traffic.
+        """
         self.layout = build_sector_layout(scenario, sector)
         root = np.random.default_rng([_RANDOM_STREAM, sector, scenario.seed])
         traffic_generator, sensor_generator, self._appearance_generator = root.spawn(3)
         traffic_model = traffic_model or TRAFFIC_BEHAVIOURS[scenario.traffic.behaviour]
         sensor_model = sensor_model or build_sensor_model(scenario)
         self._traffic: TrafficSource
-        if scenario.traffic.trajectories is None:
+        if create_traffic:
+            self._traffic = create_traffic(self.layout.intersection_xy_m)
+        elif scenario.traffic.trajectories is None:
             self._traffic = GeneratedTraffic(
                 scenario, self.layout, traffic_generator, traffic_model
             )

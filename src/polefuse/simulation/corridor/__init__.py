@@ -1,0 +1,1 @@
+"""A SUMO corridor whose signals polefuse drives in a closed loop."""

@@ -1,0 +1,60 @@
+"""The SUMO closed loop, on one signal."""
+
+import contextlib
+import json
+
+import pytest
+
+pytest.importorskip("traci")
+
+from polefuse.cli.corridor import run_command
+from polefuse.errors import InputError
+from polefuse.simulation.corridor import experiment
+from polefuse.simulation.corridor.fixed_plan import FixedPlan
+from polefuse.simulation.signals.timing import ActuatedSignal, Coordination, Interval, TimingPlan
+
+
+def test_cluster_controls_the_signal_as_ideal_detectors_do(tmp_path, monkeypatch, capsys):
+    plans = [FixedPlan(120, 0.85, 0), FixedPlan(46, 0.54, 0)]
+    names = "Tuned fixed plan", "Ideal detectors", "polefuse with priority, node failure"
+    monkeypatch.setattr(experiment, "list_candidate_plans", lambda: plans)
+    monkeypatch.setattr(experiment, "VARIANTS", [v for v in experiment.VARIANTS if v.name in names])
+    monkeypatch.setattr("polefuse.cli.corridor.handle_run_exit", contextlib.nullcontext)
+    run_command(tmp_path, signal_count=1, seed_count=1, duration_s=300)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["plan"]["cycle_s"] == 46
+    fixed, ideal, cluster = (report["runs"][name][0] for name in names)
+    assert fixed["other_count"] == ideal["other_count"] == cluster["other_count"] > 20
+    assert cluster["other_s"] == pytest.approx(ideal["other_s"], rel=0.25)
+    assert cluster["unfinished_count"] == 0 and cluster["counts"]["result"] > 2950
+    assert cluster["counts"]["priority_request"] == 4  # one for each bus
+    assert names[2] in capsys.readouterr().out
+    assert sorted(path.name for path in tmp_path.iterdir()) == [
+        "delays.png",
+        "report.html",
+        "report.json",
+    ]
+    with pytest.raises(InputError, match="already exists"):
+        run_command(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("side_end_s", "priority_s", "expected_s"),
+    [
+        (99, (0, 0), [20, 45]),
+        (34, (0, 0), [20, 36]),
+        (99, (15, 23), [23, 45]),
+        (99, (26, 99), [20, 33]),
+    ],
+    ids=["force-off", "gap-out", "extended green", "early green"],
+)
+def test_coordinated_signal_keeps_its_cycle(side_end_s, priority_s, expected_s):
+    signal, ends_s = ActuatedSignal(TimingPlan(coordination=Coordination(50, 20, 0)), 0), []
+    for now_s in (step / 4 for step in range(200)):
+        was_green, has_priority = (
+            signal.interval is Interval.GREEN,
+            priority_s[0] <= now_s < priority_s[1],
+        )
+        signal.advance_time([4] * (now_s <= side_end_s), [], [2] * has_priority, now_s)
+        ends_s += [now_s] * (was_green and signal.interval is Interval.YELLOW)
+    assert ends_s == expected_s
