@@ -149,3 +149,8 @@ A frame of `test_failover_between_nearly_saturated_servers_is_on_time` also took
 
 Nothing that a result holds restores the warning. The memory would add about 100 bytes per object to what the standbys receive, in each frame, so it was not built.
 A slot network that is fitted on detections with takeovers is the next thing to try.
+
+## The suite on new seeds
+
+Without the patches, whole runs of 101 scenes with correct surveys, from seeds 2000 to 2192, warned of 90 of 98 collisions 0.5 s ahead, with 48 false alarms.
+That is 92% at 43 an hour, against a target of 88% at 40. The sampling error of the false alarms is about 6 an hour. The patches were not scored on these seeds.
