@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 
+import pyarrow.parquet as pq
 import pytest
 
 from polefuse.simulation.real.ports import reserve_ports
@@ -62,3 +63,21 @@ def test_simulated_poles_reach_a_node_that_their_site_file_lacks(tmp_path):
         assert_success("site", "replace-node", "node-0", "node-3", *site)
         result = run_command("simulate", "load", *scenario, *old_site, "--output", tmp_path / "run")
     assert "Deadline misses" in result.stdout, result.stderr
+
+
+@pytest.mark.processes
+def test_batched_load_changes_the_budget_of_remote_nodes(tmp_path):
+    event = 'events=[{kind="set_budget", budget_mbit_s=0.04, at_s=0}]'
+    settings = ["--set=generator=batched", "--set=duration_s=7", "--set", event]
+    scenario = [*SMALL_SITE, *settings, "--site", tmp_path / "site"]
+    with contextlib.ExitStack() as stack:
+        port = stack.enter_context(reserve_ports(12))
+        servers = ",".join(f"127.0.0.1:{port + 4 * node}" for node in range(3))
+        assert run_command("simulate", "init", *scenario, "--servers", servers).returncode == 0
+        for node in range(3):
+            options = ["--site", tmp_path / "site", "--data", tmp_path / f"data-{node}"]
+            stack.enter_context(start_command("serve", "--node", node, *options))
+        run_command("simulate", "load", *scenario, "--output", tmp_path / "run")
+    assert_safety_promises(tmp_path / "run", expected_count=140)
+    budgets = pq.read_table(tmp_path / "run/records/sector_frames")["budget_bytes"]
+    assert budgets.unique().to_pylist() == [250_000, 500]

@@ -77,9 +77,13 @@ def _apply_event(site: Site, complete: Site, event: SiteEvent) -> Site:
                 site, str(event.node), str(event.by), destroyed=event.destroyed
             )
         case SetBudget():
-            for sector in site.sectors:
-                if event.sector in (None, sector.id):
-                    site = site_edits.set_budget(site, str(sector.id), event.budget_mbit_s)
+            sectors = [
+                replace(item, budget_mbit_s=event.budget_mbit_s)
+                if event.sector in (None, item.id)
+                else item
+                for item in site.sectors
+            ]
+            site = site_edits.set_sectors(site, sectors)
         case SetBundle():
             bundle, initial = load_bundle(event.bundle), load_bundle(site.bundle)
             if bundle.token_width != initial.token_width:

@@ -135,7 +135,7 @@ class BatchedFleet(AgentFleet):
             if payload and payload[0] != GRANT_TYPE:
                 row, _, _, delivered_ns, _, _ = table.item(index)
                 self._scheduler.call_at(delivered_ns, self.receive_datagram, row, payload)
-        if len(grants := read_grants(self._keys, payloads)):
+        if len(grants := read_grants(self._keys, payloads)[0]):
             self._accept_grants(grants, downlink)
 
     def take_datagrams(self, end_ns: int) -> Datagrams | None:
@@ -159,7 +159,7 @@ class BatchedFleet(AgentFleet):
     def compile_kernels(self) -> None:
         """Call the kernels without any effect."""
         empty = pack_datagrams([])
-        self._accept_grants(read_grants(self._keys, []), empty)
+        self._accept_grants(read_grants(self._keys, [])[0], empty)
         self._build_uploads(self._context.warm_up_frame - 1, 0)
 
     def _accept_grants(self, grants: NDArray[np.void], downlink: Datagrams) -> None:

@@ -29,9 +29,10 @@ from polefuse.simulation.real.load_generator import (
 from polefuse.simulation.real.node_api import NodeApi
 from polefuse.simulation.real.run_monitor import RunMonitor
 from polefuse.simulation.real.server_usage import UsageMeter
+from polefuse.simulation.real.site_changes import apply_site_changes
 from polefuse.simulation.real.watchdog import Watchdog
 from polefuse.simulation.recording.expectations import record_expectations
-from polefuse.simulation.scenario import Scenario, SiteEvent
+from polefuse.simulation.scenario import Scenario, SetBudget, SiteEvent
 from polefuse.simulation.sector_context import build_contexts
 from polefuse.simulation.simulated_site import build_simulated_sectors
 from polefuse.simulation.site_history import plan_site_history
@@ -52,7 +53,7 @@ def run_load(
 ) -> None:
     """Play sectors of scenario with the warm-up at Unix time start_s, and write their records.
 
-    The machine that plays sector 0 also records the CPU time and memory that the nodes report.
+    The machine that plays sector 0 also changes the budgets, and records the nodes' usage.
     """
     site = site_directory.load_site()
     raise_descriptor_limit()
@@ -85,6 +86,8 @@ def run_load(
         contextlib.closing(LoadGenerator(output_directory, api, FaultBoard(), watchdog)) as load,
     ):
         load.start_sectors(contexts, worlds)
+        if history.changes and 0 in sectors:
+            load.start_process("admin", partial(apply_site_changes, contexts[0], site_directory))
         node_urls = {node.id: node.get_api_url() for node in site.nodes if 0 in sectors}
         monitor = RunMonitor(contexts[0], load, partial(_sample_usage, api, node_urls), progress)
         while monitor.advance_run():
@@ -99,7 +102,8 @@ def check_scenario(scenario: Scenario, site: Site) -> None:
     """Raise InputError unless run_load can play scenario against site."""
     node_faults = dict(list_node_faults(scenario))
     for index, event in enumerate(scenario.events):
-        if index in node_faults or isinstance(event, SiteEvent):
+        changes_site = isinstance(event, SiteEvent) and not isinstance(event, SetBudget)
+        if index in node_faults or changes_site:
             raise InputError(f"events[{index}]: simulate cannot apply {event.kind} to remote nodes")
     expected_sectors = build_simulated_sectors(scenario)
     if [(sector.intersections, sector.budget_bytes) for sector in site.sectors] != [

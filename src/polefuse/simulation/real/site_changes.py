@@ -14,7 +14,7 @@ def apply_site_changes(context: SectorContext, directory: SiteDirectory) -> None
     """Start each change at its time, or when the previous change has finished."""
     for offset_ns, target, bundle_archive in context.history.changes:
         if (time_ns := context.start_ns + offset_ns) < context.end_ns:
-            time.sleep(max(time_ns - time.time_ns(), 0) / SECOND_NS)
+            time.sleep(max(time_ns - context.read_time_ns(), 0) / SECOND_NS)
             connection = SiteConnection(directory, lambda _: None)
             if bundle_archive:
                 upload_bundle(connection, bundle_archive)

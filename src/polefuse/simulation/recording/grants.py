@@ -1,7 +1,6 @@
 """Reads grant datagrams in batches, as a holder of the pole keys."""
 
 import functools
-import hashlib
 import struct
 from collections.abc import Mapping, Sequence
 from typing import Final
@@ -32,13 +31,8 @@ _SCALAR_NAMES: Final = (
 )
 _SCALARS: Final = struct.Struct(f"={len(_SCALAR_NAMES)}q")
 _RECEIVERS: Final = struct.Struct(f"={_MAX_RECEIVER_COUNT}H")
-_CONTENT_ID_BYTES: Final = 7
 _ROUTING: Final = np.dtype(
-    [
-        *((name, "i8") for name in _SCALAR_NAMES),
-        ("receivers", "u2", _MAX_RECEIVER_COUNT),
-        ("content_id", "<i8"),  # a hash of the boot ID and the grant's body
-    ]
+    [*((name, "i8") for name in _SCALAR_NAMES), ("receivers", "u2", _MAX_RECEIVER_COUNT)]
 )
 # A GrantRecord with its datagram's header, and its grant under the field names of Plan.
 GRANT: Final = np.dtype(
@@ -55,8 +49,10 @@ def _pack_receivers(receivers: tuple[int, ...]) -> bytes:
     return _RECEIVERS.pack(*receivers, *[0] * (_MAX_RECEIVER_COUNT - len(receivers)))
 
 
-def read_grants(keys: Mapping[int, PoleKey], datagrams: Sequence[bytes]) -> NDArray[np.void]:
-    """Return the GRANT rows of the authentic grant datagrams. keys is by pole ID."""
+def read_grants(
+    keys: Mapping[int, PoleKey], datagrams: Sequence[bytes]
+) -> tuple[NDArray[np.void], list[bytes]]:
+    """Return the GRANT rows of the authentic datagrams, and their bodies. keys is by pole ID."""
     fields: list[bytes] = []
     bodies: list[bytes] = []
     for index, datagram in enumerate(datagrams):
@@ -75,9 +71,7 @@ def read_grants(keys: Mapping[int, PoleKey], datagrams: Sequence[bytes]) -> NDAr
                 record.receivers_frame,
                 len(record.receivers),
             )
-            digest = hashlib.sha256(b"%d %b" % (header.boot_id, record.body)).digest()
-            content_id = digest[_CONTENT_ID_BYTES - 1 :: -1] + b"\0"
-            fields += scalars, _pack_receivers(record.receivers), content_id
+            fields += scalars, _pack_receivers(record.receivers)
             bodies.append(record.body)
     grants = np.empty(len(bodies), GRANT)
     if bodies:
@@ -86,4 +80,4 @@ def read_grants(keys: Mapping[int, PoleKey], datagrams: Sequence[bytes]) -> NDAr
         plan = unpack_grants(b"".join(bodies), range(len(bodies)), len(bodies))
         for name, column in zip(plan._fields, plan, strict=True):
             grants[name] = column
-    return grants
+    return grants, bodies

@@ -1,6 +1,7 @@
 """Reads a sector's datagrams as an observer that holds the pole keys, for run records."""
 
 import functools
+import hashlib
 from collections import deque
 from collections.abc import Mapping, Sequence
 from typing import Any, Final, NamedTuple
@@ -22,12 +23,19 @@ from polefuse.wire.upload import NOT_AN_UPLOAD
 Columns = dict[str, NDArray[Any]]
 
 _RETAINED_BATCH_COUNT: Final = 7
+_GRANT_ID_BYTES: Final = 7
+_CACHED_GRANT_COUNT: Final = 4096
 
 
 class _GrantBatch(NamedTuple):
     content: bytes  # of GRANT rows
     ciphers: list[BootCiphers]  # [grant]
     handles: NDArray[np.int64]  # [grant, 3]
+
+
+@functools.lru_cache(_CACHED_GRANT_COUNT)
+def _hash_grant(boot_id: int, body: bytes) -> int:
+    return int.from_bytes(hashlib.sha256(b"%d %b" % (boot_id, body)).digest()[:_GRANT_ID_BYTES])
 
 
 class WireInspector:
@@ -49,8 +57,10 @@ class WireInspector:
 
     def inspect_grants(self, datagrams: Sequence[bytes]) -> tuple[NDArray[np.int64], Columns]:
         """Return the columns of the `grants` record: a row per frame of each authentic grant."""
-        grants = read_grants(self._keys, datagrams)
-        ciphers = list(map(self._get_ciphers, grants["pole"].tolist(), grants["boot_id"].tolist()))
+        grants, bodies = read_grants(self._keys, datagrams)
+        boot_ids = grants["boot_id"].tolist()
+        content_ids = np.fromiter(map(_hash_grant, boot_ids, bodies), np.int64, len(bodies))
+        ciphers = list(map(self._get_ciphers, grants["pole"].tolist(), boot_ids))
         handles = np.array([item.handles for item in ciphers], np.int64).reshape(-1, 3)
         self._batches.append(_GrantBatch(grants.tobytes(), ciphers, handles))
         frame_counts = grants["frame_count"]
@@ -66,7 +76,7 @@ class WireInspector:
             "sector": np.full(len(rows), self._layout.sector),
             "pole": poles,
             "frame": frames,
-            "grant_id": grants["content_id"][rows] ^ frames,
+            "grant_id": content_ids[rows] ^ frames,
             "byte_limit": byte_limits + hello_bytes - shared_bytes,
             "wildcard_count": grants["wildcard_counts"][rows],
             "token_offsets": np.searchsorted(named, TOKENS_PER_POLE * np.arange(len(rows) + 1)),
