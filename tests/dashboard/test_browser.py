@@ -529,3 +529,59 @@ def test_page_survives_its_node_and_reports_a_lost_connection(page, tmp_path):
         page.click("#switch-node")
         expect(page).to_have_url(f"{cluster.urls[1]}/#intersection=0")
         expect_live_results(page)
+
+
+def test_space_plays_a_clicked_hazard_and_buttons_keep_the_focus(page, cluster):
+    page.goto(cluster.address)
+    select_intersection(page)
+    page.locator("#hazards > *").last.click()
+    expect(page.locator("#toggle-playback")).to_have_text("Play")
+    page.keyboard.press("Space")
+    expect(page.locator("#toggle-playback")).to_have_text("Pause")
+    for selector in ("#show-live", "#scan-earlier"):
+        page.focus(selector)
+        page.keyboard.press("Enter")
+        expect(page.locator("#mode")).not_to_have_text("SAVED")
+        page.wait_for_timeout(300)
+        expect(page.locator(selector)).to_be_focused()
+
+
+def test_scene_stays_while_the_next_frames_are_read_and_a_failed_read_is_repeated(page, cluster):
+    page.goto(cluster.address)
+    select_intersection(page)
+    expect_live_results(page)
+    held = []
+    page.route("**/history?*", lambda route: held.append(route))
+    for _ in range(2):
+        page.click("#toggle-playback")
+        page.wait_for_timeout(300)
+        assert page.locator("#overlay").is_hidden()
+    page.route("**/history?*", lambda route: route.abort())
+    for route in held:
+        route.abort()
+    expect(page.locator("#overlay-title")).to_have_text("FRAME UNAVAILABLE")
+    page.unroute_all()
+    expect(page.locator("#overlay")).to_be_hidden()
+
+
+def test_narrow_page_scrolls_to_the_selected_scene(page, cluster):
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.goto(cluster.address)
+    select_intersection(page)
+    expect(page.locator("#scene")).to_be_in_viewport(ratio=0.9)
+    page.locator("#hazards > *").last.click()
+    expect(page.locator("#scene")).to_be_in_viewport(ratio=0.9)
+    page.locator("#site-name").evaluate("item => item.textContent = 'Long name '.repeat(20)")
+    assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def test_mistyped_frame_or_token_is_explained_and_an_abstain_lists_its_poles(page, cluster):
+    page.set_viewport_size({"width": 1280, "height": 800})
+    page.goto(f"{cluster.urls[0]}/#frame=abc")
+    submit_token(page, "x" * 9000)
+    expect(page.locator("#sign-in-error")).to_contain_text("at most 1,000 characters")
+    submit_token(page, cluster.token)
+    expect(page.locator("#selection-error")).to_contain_text('"abc" is not a frame number')
+    select_intersection(page, is_abstaining=True)
+    expect(page.locator("#poles > *")).to_have_count(4)
+    expect(page.locator("#nodes > *").nth(2)).to_be_in_viewport(ratio=1)

@@ -39,7 +39,7 @@ _STATE_NAMES: Final = np.array(
     ["result", *(reason.name.lower() for reason in list(AbstainReason)[1:])]
 )
 # Road users of each kind count as observed unless part of this square around the centre is not.
-_HALF_WIDTHS_M: Final = {VEHICLE_BIT: 8, PEDESTRIAN_BIT: 15}
+_HALF_WIDTHS_M: Final = ((VEHICLE_BIT, 8), (PEDESTRIAN_BIT, 15))
 _MEASURE_DECIMALS: Final = 2
 _SAME_CONFLICT_FRAMES: Final = 15
 
@@ -153,27 +153,21 @@ def build_conflict_table(
     return table.take(np.array(indices, np.int64))
 
 
-def _find_observed_users(batch: OutcomeBatch) -> NDArray[np.int64]:
+@kernel
+def _find_observed_users(results: Rows, rectangles: Rows) -> NDArray[np.int64]:
     """Return the user mask of what each result observes at the centre of its intersection."""
-    results, rectangles = batch.results, batch.rectangles
-    is_incomplete = results["incomplete_flag"] == 1
-    # A result of version 0.3 does not say where it is incomplete.
-    is_blind = (results["abstain_reason"] > 0) | is_incomplete & (results["has_coverage"] == 0)
-    masks = np.where(is_blind, 0, ALL_USERS_MASK)
-    rows = np.arange(len(results)).repeat(results["rectangle_count"])
-    distances_m = np.max(
-        [
-            rectangles["west_m"],
-            rectangles["south_m"],
-            -rectangles["east_m"],
-            -rectangles["north_m"],
-        ],
-        0,
-    )
-    is_known = is_incomplete[rows] | (rectangles["user_mask"] & PROVISIONAL_BIT == 0)
-    for bit, half_width_m in _HALF_WIDTHS_M.items():
-        is_hiding = (rectangles["user_mask"] & bit > 0) & (distances_m < half_width_m)
-        masks[rows[is_hiding & is_known]] &= ~bit
+    masks, start = np.full(len(results), ALL_USERS_MASK), 0
+    for index, result in enumerate(results):
+        is_incomplete = result["incomplete_flag"] == 1
+        # A result of version 0.3 does not say where it is incomplete.
+        if result["abstain_reason"] or (is_incomplete and not result["has_coverage"]):
+            masks[index] = 0
+        for row in rectangles[start : start + result["rectangle_count"]]:
+            if is_incomplete or not row["user_mask"] & PROVISIONAL_BIT:
+                distance_m = max(row["west_m"], row["south_m"], -row["east_m"], -row["north_m"])
+                for bit, half_width_m in _HALF_WIDTHS_M:
+                    masks[index] &= ~(row["user_mask"] & bit * (distance_m < half_width_m))
+        start += result["rectangle_count"]
     return masks
 
 
@@ -184,7 +178,10 @@ def build_coverage_table(
     start, stop = np.searchsorted(batch.frames, [frames.start, frames.stop])
     order = start + np.argsort(batch.results["intersection"][start:stop], kind="stable")
     ids, row_frames = batch.results["intersection"][order], batch.frames[order]
-    reasons, masks = batch.results["abstain_reason"][order], _find_observed_users(batch)[order]
+    reasons, masks = (
+        batch.results["abstain_reason"][order],
+        _find_observed_users(batch.results, batch.rectangles)[order],
+    )
     steps = np.diff([ids, row_frames - np.arange(len(order)), reasons, masks]).any(0)
     firsts = np.flatnonzero(np.append(True, steps)[: len(order)])
     lasts = np.flatnonzero(np.append(steps, True)[: len(order)])

@@ -65,6 +65,7 @@ def compile_archive_kernels() -> None:
     batch = decode_batch([(0, encode_rows(OutcomeRows("", 0, *no_rows)))], has_tokens=False)
     tracks = build_tracks(batch)
     build_track_table(tracks, range(0))
+    build_coverage_table(batch, [], [], range(0))
     build_passage_table(trajectories := build_trajectories(tracks), {}, range(0))
     build_conflict_table(batch, trajectories, {}, range(0))
 

@@ -1,6 +1,7 @@
 """polefuse export"""
 
 import asyncio
+import re
 import sys
 import tempfile
 import time
@@ -13,7 +14,6 @@ import typer
 
 from polefuse.cli.client_options import (
     FRAME_HELP,
-    IntersectionArgument,
     SiteOption,
     TokenFileOption,
     UrlsOption,
@@ -23,12 +23,15 @@ from polefuse.cli.client_options import (
 )
 from polefuse.client import Client, Gap, RequestError, ServiceUnavailableError
 from polefuse.client.export import WRITERS_BY_SUFFIX
+from polefuse.config.topology import Topology
 from polefuse.durability import publish_file
 from polefuse.errors import InputError
 
 # Every replica answers 503 for a frame that is captured but undecided, for at most 250 ms.
 _DECISION_TIMEOUT_S: Final = 1.0
 _RETRY_INTERVAL_S: Final = 0.1
+# Fewer frames arrive as JSON sooner than the decoder of stored outcomes is loaded.
+_MIN_PACKED_FRAMES: Final = 3000
 
 
 async def _check_frame(client: Client, intersection_id: int, frame: int) -> None:
@@ -58,8 +61,32 @@ async def _report_gaps(events: AsyncIterable[bytes | Gap]) -> AsyncIterator[byte
             yield event
 
 
+async def _fetch_topology(client: Client) -> Topology | None:
+    """Return None for a limited token."""
+    try:
+        return await client.get_topology()
+    except RequestError as error:
+        if error.http_status != HTTPStatus.FORBIDDEN:
+            raise
+        return None
+
+
+async def _select_sectors(client: Client, text: str) -> list[int] | None:
+    """Return the sectors that text names, or None if it names an intersection."""
+    match = re.fullmatch("all|sector:([0-9]{1,18})", text)
+    if not match or (topology := await _fetch_topology(client)) is None:
+        return None
+    if any(item.name == text for sector in topology.sectors for item in sector.intersections):
+        return None
+    if ids := [item.id for item in topology.sectors if not match[1] or item.id == int(match[1])]:
+        return ids
+    raise InputError(f"the site has no sector {match[1]}")
+
+
 def run_command(
-    intersection: IntersectionArgument,
+    intersection: Annotated[
+        str, typer.Argument(help="ID or name of an intersection, sector:ID, or all.")
+    ],
     output_path: Annotated[
         Path, typer.Argument(metavar="OUTPUT", help="New .parquet or .jsonl file.")
     ],
@@ -69,7 +96,7 @@ def run_command(
     urls: UrlsOption = None,
     token_file: TokenFileOption = None,
 ) -> None:
-    """Write an intersection's saved results to a file, which appears only when it is complete.
+    """Write saved results to a file, which appears only when it is complete.
 
     Frames that were lost in a restore have no row, and are listed on standard error.
     """
@@ -81,13 +108,26 @@ def run_command(
     if output_path.exists():
         raise InputError(f"{output_path} already exists")
 
+    frames = range(first_frame, last_frame + 1)
+
     async def export_results(client: Client, path: Path) -> int:
-        intersection_id = await resolve_intersection(client, intersection)
-        # A range that the service holds only in part is refused before any of it is read.
-        for frame in (first_frame, last_frame):
-            await _check_frame(client, intersection_id, frame)
-        events = client.replay_json(intersection_id, first_frame, last_frame)
-        return await write_file(_report_gaps(events), path)
+        sectors, intersection_id = await _select_sectors(client, intersection), None
+        if sectors is None:
+            intersection_id = await resolve_intersection(client, intersection)
+            # A range that the service holds only in part is refused before any of it is read.
+            for frame in (first_frame, last_frame):
+                await _check_frame(client, intersection_id, frame)
+            if len(frames) < _MIN_PACKED_FRAMES or await _fetch_topology(client) is None:
+                events = client.replay_json(intersection_id, first_frame, last_frame)
+                return await write_file(_report_gaps(events), path)
+            sectors = [(await client.connection.find_route(intersection_id)).sector]
+        from polefuse.client.packed_export import export_sectors
+
+        def report_loss(sector: int, lost: range) -> None:
+            suffix = f" in sector {sector}" if intersection_id is None else ""
+            print(f"frames {lost.start} to {lost[-1]} are lost{suffix}", file=sys.stderr)
+
+        return await export_sectors(client, sectors, intersection_id, frames, path, report_loss)
 
     try:
         with tempfile.TemporaryDirectory(dir=output_path.parent) as directory:

@@ -31,7 +31,10 @@ OverridesOption = Annotated[
     ),
 ]
 ArchiveOption = Annotated[
-    bool, typer.Option("--archive", help="Write an archive to archive/ in the output directory.")
+    bool,
+    typer.Option(
+        "--archive/--no-archive", help="Write an archive to archive/ in the output directory."
+    ),
 ]
 OutputOption = Annotated[
     Path | None,

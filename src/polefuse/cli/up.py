@@ -1,5 +1,6 @@
 """polefuse up"""
 
+import os
 import shlex
 
 from polefuse.cli.scenario_options import (
@@ -10,6 +11,7 @@ from polefuse.cli.scenario_options import (
     handle_run_exit,
 )
 from polefuse.config.site import Site
+from polefuse.server.dashboard.endpoints import STUDIES_URL_VARIABLE
 from polefuse.simulation.output_directory import check_output_directory, open_output_directory
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
@@ -22,7 +24,7 @@ def run_command(
     source: ScenarioArgument = None,
     output: OutputOption = None,
     overrides: OverridesOption = None,
-    has_archive: ArchiveOption = False,
+    has_archive: ArchiveOption = True,
 ) -> None:
     """Run a local cluster with simulated poles until SIGINT or SIGTERM, without records.
 
@@ -34,6 +36,8 @@ def run_command(
         site_path = shlex.quote(str(ClusterDirectory(output_directory).site_path))
         progress.close()
         print(f"Dashboard: {site.nodes[0].get_api_url()}/#token={token}")
+        if has_archive:
+            print(f"Studies:   {os.environ[STUDIES_URL_VARIABLE]}/#token={token}")
         print(f"Results:   polefuse subscribe 0 --site {site_path}")
         print(f"Status:    polefuse status --site {site_path}")
         print("Press Ctrl-C to stop.", flush=True)

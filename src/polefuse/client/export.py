@@ -30,7 +30,7 @@ _POLE_TOKENS = pa.struct(
     {"pole": pa.int32(), "indices": pa.list_(pa.int16()), "rates": pa.list_(pa.int16())}
 )
 _RECTANGLES = pa.list_(pa.list_(pa.int16()))
-_SCHEMA: Final = pa.schema(
+EXPORT_SCHEMA: Final = pa.schema(
     {
         "intersection": pa.int32(),
         "frame": pa.int64(),
@@ -66,14 +66,14 @@ async def write_parquet(lines: AsyncIterable[bytes], path: Path) -> int:
     """Write one row per result, with the JSON's fields as columns, and return their count."""
     rows: list[Any] = []
     row_count = 0
-    with pq.ParquetWriter(path, _SCHEMA, compression="zstd") as writer:
+    with pq.ParquetWriter(path, EXPORT_SCHEMA, compression="zstd") as writer:
         async for line in lines:
             if len(rows) == _ROW_GROUP_ROW_COUNT:
-                writer.write_table(pa.Table.from_pylist(rows, _SCHEMA))
+                writer.write_table(pa.Table.from_pylist(rows, EXPORT_SCHEMA))
                 rows.clear()
             rows.append(msgspec.json.decode(line))
             row_count += 1
-        writer.write_table(pa.Table.from_pylist(rows, _SCHEMA))
+        writer.write_table(pa.Table.from_pylist(rows, EXPORT_SCHEMA))
     return row_count
 
 

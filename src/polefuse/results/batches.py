@@ -7,10 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.results.row_types import HAZARD_ROW, OBJECT_ROW, RESULT_ROW, ROW_DTYPES, Rows
-from polefuse.results.rows import count_rectangles, decode_table_bytes
+from polefuse.results.rows import decode_table_bytes
 
 _STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, *ROW_DTYPES[3:])
-_TABLE_COUNT_TO_OBJECTS: Final = 3
+_TABLES_WITHOUT_TOKENS: Final = (0, 1, 2, -1)
 _NO_BYTES: Final = np.zeros(0, np.uint8)
 
 
@@ -40,17 +40,12 @@ def decode_batch(outcomes: Sequence[tuple[int, bytes]], has_tokens: bool = True)
     Without has_tokens, the tables of poles, tokens and impairments are empty.
     """
     parts: list[list[NDArray[np.uint8]]] = [[_NO_BYTES] for _ in _STORED_DTYPES]
-    headers = []
+    headers, indices = [], range(len(parts)) if has_tokens else _TABLES_WITHOUT_TOKENS
     for frame, packed in outcomes:
-        # The columns have no index, so the rectangles can be reached only through the tokens.
-        is_whole = has_tokens or count_rectangles(packed)
-        table_count = len(_STORED_DTYPES) if is_whole else _TABLE_COUNT_TO_OBJECTS
-        model_hash, phase_ns, tables = decode_table_bytes(packed, table_count)
+        model_hash, phase_ns, tables = decode_table_bytes(packed)
         headers.append((frame, phase_ns, model_hash, len(tables[0]) // RESULT_ROW.itemsize))
-        for table_parts, table in zip(parts, tables, strict=False):
-            table_parts.append(table)
-    if not has_tokens:
-        parts[_TABLE_COUNT_TO_OBJECTS:-1] = [[_NO_BYTES]] * len(parts[_TABLE_COUNT_TO_OBJECTS:-1])
+        for index in indices:
+            parts[index].append(tables[index])
     frames, phases_ns, model_hashes, counts = zip(*headers or [(0, 0, b"", 0)], strict=True)
     return OutcomeBatch(
         np.repeat(frames, counts),

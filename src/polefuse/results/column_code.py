@@ -9,7 +9,9 @@ from collections.abc import Sequence
 from typing import Any, Final
 
 import numpy as np
+from numba.core import types
 from numba.cpython.unsafe.numbers import leading_zeros
+from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from polefuse.jit import internal_kernel, kernel
@@ -22,6 +24,7 @@ _WIDTH_MASK: Final = 2**_WIDTH_BITS - 1
 MIN_WORD_COUNT: Final = 2
 _MAX_FIELD_BYTES: Final = 4
 _MAX_WIDTH: Final = 8 * _MAX_FIELD_BYTES + 1
+_READ_BITS: Final = 62
 _CENTRE_SAMPLE_COUNT: Final = 15
 
 
@@ -125,14 +128,33 @@ def _read_column(values: NDArray[np.int64], content: NDArray[np.uint8], field: A
         values[row] = value ^ sign_bit
 
 
+@intrinsic  # type: ignore[untyped-decorator]
+def _store_integer(typing_context: Any, content: Any, offset: Any, value: Any) -> Any:
+    """Store value, a NumPy integer, in the bytes of content from offset, which may be unaligned."""
+
+    def emit_store(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        array, index, item = arguments
+        pointer = builder.gep(
+            context.make_array(signature.args[0])(context, builder, array).data, [index]
+        )
+        builder.store(item, builder.bitcast(pointer, item.type.as_pointer()), align=1)
+
+    return types.void(content, offset, value), emit_store
+
+
 @internal_kernel
 def _write_column(values: NDArray[np.int64], content: NDArray[np.uint8], field: Any) -> None:
+    """Fill field in the rows of content, which has as many as values. It assumes little-endian."""
     row_bytes, offset, sign_bit = field["row_bytes"], field["offset"], field["sign_bit"]
-    for byte in range(field["byte_count"]):
+    if field["byte_count"] == 1:
         for row in range(len(values)):
-            content[np.uint64(row * row_bytes + offset + byte)] = (
-                values[row] ^ sign_bit
-            ) >> 8 * byte
+            _store_integer(content, row * row_bytes + offset, np.uint8(values[row] ^ sign_bit))
+    elif field["byte_count"] == 2:
+        for row in range(len(values)):
+            _store_integer(content, row * row_bytes + offset, np.uint16(values[row] ^ sign_bit))
+    else:
+        for row in range(len(values)):
+            _store_integer(content, row * row_bytes + offset, np.uint32(values[row] ^ sign_bit))
 
 
 @internal_kernel
@@ -167,16 +189,20 @@ def _decode_column(
     base, position = header & (1 << base_width) - 1, position + base_width + 2 * _WIDTH_BITS
     if not wide:
         values[:] = base
-    elif narrow == wide:
-        for row in range(len(values)):
-            values[row] = base + _read_bits(words, position, wide)
-            position += wide
-    else:
-        for row in range(len(values)):
-            bits = _read_bits(words, position, 1 + wide)
+        return position
+    # One read serves several rows, which shortens the chain of dependent instructions per row.
+    group_size = max(_READ_BITS // (wide + (narrow != wide)), 1)
+    for start in range(0, len(values), group_size):
+        bits, group = _read_bits(words, position, _READ_BITS), values[start : start + group_size]
+        if narrow == wide:
+            for row in range(len(group)):
+                group[row], bits = base + (bits & (1 << wide) - 1), bits >> wide
+            position += wide * len(group)
+            continue
+        for row in range(len(group)):
             width = _select_width(narrow, wide, bits & 1)
             code = bits >> 1 & (1 << width) - 1
-            values[row] = base + (code >> 1 ^ -(code & 1))
+            group[row], bits = base + (code >> 1 ^ -(code & 1)), bits >> 1 >> width
             position += 1 + width
     return position
 

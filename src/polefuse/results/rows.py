@@ -138,12 +138,6 @@ def has_any_result(packed: bytes) -> bool:
     return bool(packed[_HAS_RESULT_OFFSET])
 
 
-def count_rectangles(packed: bytes) -> int:
-    """Return the rows of the last table, without verifying packed."""
-    is_current = len(packed) >= _HEADER.size and packed[0] == FORMAT_VERSION
-    return int(_HEADER.unpack_from(packed)[-1]) if is_current else 0
-
-
 def parse_header(packed: bytes) -> tuple[bytes, int, int, tuple[int, ...]]:
     """Verify packed, and return its model hash, phase_ns, word count and stored row counts."""
     if len(packed) < _HEADER.size:
@@ -209,12 +203,10 @@ def decode_all_tables(packed: bytes, word_count: int, row_counts: tuple[int, ...
     )
 
 
-def decode_table_bytes(
-    packed: bytes, table_count: int
-) -> tuple[bytes, int, list[NDArray[np.uint8]]]:
-    """Return the model hash, phase_ns and the bytes of the first table_count stored tables."""
+def decode_table_bytes(packed: bytes) -> tuple[bytes, int, list[NDArray[np.uint8]]]:
+    """Return the model hash, phase_ns and the bytes of each stored table."""
     model_hash, phase_ns, word_count, row_counts = parse_header(packed)
-    offsets = list(accumulate(map(mul, _ROW_BYTES[:table_count], row_counts), initial=0))
+    offsets = list(accumulate(map(mul, _ROW_BYTES, row_counts), initial=0))
     content = _decode_content(packed, word_count, row_counts, offsets[-1])
     return model_hash, phase_ns, [content[start:end] for start, end in pairwise(offsets)]
 

@@ -2,11 +2,13 @@
 
 import cmath
 import math
+import statistics
 from collections.abc import Mapping
 from typing import Any, Final, NamedTuple
 
 import numpy as np
 import shapely
+from numpy.typing import NDArray
 
 from polefuse.maps.geometry import Crosswalk, IntersectionMap
 from polefuse.studies.passages import (
@@ -21,7 +23,7 @@ Maps = Mapping[int, IntersectionMap]  # by intersection ID
 NO_MAP: Final = IntersectionMap()
 _SIDE_NAMES: Final = ("east", "north", "west", "south")
 _MAX_THROUGH_RAD, _MIN_U_TURN_RAD = math.radians(45), math.radians(150)
-_MAX_APPROACH_SKEW_RAD: Final = math.radians(30)
+_MAX_APPROACH_SKEW_RAD, _LEG_SPREAD_RAD = math.radians(30), math.radians(20)
 # Without a map, a crosswalk may lie anywhere from 4 to 22 m along each leg.
 _CROSSWALK_DISTANCE_M, _CROSSWALK_HALF_WIDTH_M = 13.0, 9.0
 _CROSSWALK_MARGIN_M: Final = 2.0
@@ -49,7 +51,14 @@ def _name_turn(passage: Any) -> str:
     return "u_turn" if abs(turn_rad) > _MIN_U_TURN_RAD else "left" if turn_rad > 0 else "right"
 
 
-def _name_leg(passage: Any, plan: IntersectionMap) -> str:
+def _find_leg_direction(entry_rad: float, entries_rad: NDArray[np.float64]) -> float:
+    """Return the median of entries_rad near entry_rad, so that a diagonal leg gets one name."""
+    offsets_rad = (entries_rad - entry_rad + math.pi) % math.tau - math.pi
+    return entry_rad + statistics.median(offsets_rad[abs(offsets_rad) < _LEG_SPREAD_RAD].tolist())
+
+
+def _name_leg(passage: Any, plan: IntersectionMap, entries_rad: NDArray[np.float64]) -> str:
+    """entries_rad has the entry directions of all passages at the same intersection."""
     if approaches := plan.approaches:
         if (index := plan.find_approach_indices([passage["x_m"]], [passage["y_m"]])[0]) >= 0:
             return approaches[int(index)].name
@@ -58,7 +67,7 @@ def _name_leg(passage: Any, plan: IntersectionMap) -> str:
         ]
         if min(skews_rad) < _MAX_APPROACH_SKEW_RAD:
             return approaches[skews_rad.index(min(skews_rad))].name
-    return _name_side(passage["entry_rad"] + math.pi)
+    return _name_side(_find_leg_direction(passage["entry_rad"], entries_rad) + math.pi)
 
 
 def _locate_middle(crosswalk: Crosswalk) -> tuple[float, float, float, float]:
@@ -95,10 +104,12 @@ def list_movements(trajectories: Trajectories, maps: Maps, frames: range) -> lis
         for user, frame, line in find_crossings(trajectories, lines).tolist()
         if frame in frames
     ]
-    intersections = trajectories.road_users["intersection"].tolist()
-    for passage in find_vehicle_passages(trajectories):
-        user, frame = int(passage["road_user"]), int(passage["frame"])
-        if frame in frames:
-            leg = _name_leg(passage, maps.get(intersections[user], NO_MAP))
-            movements.append(Movement(frame, user, leg, _name_turn(passage)))
+    passages = find_vehicle_passages(trajectories)
+    intersections = trajectories.road_users["intersection"][passages["road_user"]]
+    for passage, key in zip(passages, intersections.tolist(), strict=True):
+        if (frame := int(passage["frame"])) in frames:
+            leg = _name_leg(
+                passage, maps.get(key, NO_MAP), passages["entry_rad"][intersections == key]
+            )
+            movements.append(Movement(frame, int(passage["road_user"]), leg, _name_turn(passage)))
     return sorted(movements)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 import subprocess
 import threading
 import urllib.request
@@ -11,7 +12,8 @@ import msgspec
 from aiohttp import test_utils, web
 from pyarrow import fs
 
-from polefuse.config.topology import NodeTopology, ReplicaUrl, Topology
+from polefuse.config.topology import NodeTopology, ReplicaUrl, SectorRoute, Topology
+from polefuse.results.rendering import render_result
 from polefuse.results.row_stream import format_outcome_record
 from polefuse.simulation.real.ports import reserve_ports
 from tests.support.archive.scenes import SECTOR
@@ -72,6 +74,15 @@ class ScriptedSite:
                 return web.json_response(
                     {"type": "FeatureCollection", "polefuse_map_version": 1, "features": []}
                 )
+            if match := re.fullmatch(r"/v1/intersections/(\d+)(?:/results/(\d+))?", request.path):
+                if match[2]:
+                    return web.Response(
+                        body=render_result(
+                            self.outcomes[int(match[2])], int(match[2]), int(match[1])
+                        )
+                    )
+                route = SectorRoute(0, 0, self._build_topology().sectors[0].replicas)
+                return web.Response(body=msgspec.json.encode(route))
             return await self._send_history(request, index)
 
         application = web.Application()

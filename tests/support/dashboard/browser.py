@@ -78,7 +78,12 @@ class LocalCluster:
 
 @contextlib.contextmanager
 def start_cluster(output_directory, *overrides):
-    options = ["--output", output_directory, *(f"--set={override}" for override in overrides)]
+    options = [
+        "--no-archive",
+        "--output",
+        output_directory,
+        *(f"--set={override}" for override in overrides),
+    ]
     with subprocess.Popen([*COMMAND, "up", *options], stdout=subprocess.PIPE, text=True) as process:
         try:
             line = next(line for line in process.stdout if line.startswith("Dashboard:"))

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import ipaddress
 import json
+import os
 import re
 from collections.abc import Callable, Iterable
 from http import HTTPStatus
@@ -51,7 +52,8 @@ _POLICY_TEMPLATE: Final = (
     "connect-src 'self' {sources}; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
     "require-trusted-types-for 'script'; trusted-types 'none'"
 )
-_PAGE_NAME: Final = "index.html"
+# The address of `polefuse studies`. The page links to it, and passes its token on.
+STUDIES_URL_VARIABLE: Final = "POLEFUSE_STUDIES_URL"
 
 
 class _StaticFile(NamedTuple):
@@ -63,8 +65,11 @@ class _StaticFile(NamedTuple):
 def _load_static_files() -> dict[str, _StaticFile]:
     paths = (Path(__file__).parent / "static").iterdir()
     bodies = {path.name: path.read_bytes() for path in paths if path.suffix in _CONTENT_TYPES}
+    constants = _SHARED_CONSTANTS | {
+        "STUDIES_URL": os.environ.get(STUDIES_URL_VARIABLE, "").rstrip("/")
+    }
     bodies["constants.js"] = "".join(
-        f"export const {name} = {json.dumps(value)};\n" for name, value in _SHARED_CONSTANTS.items()
+        f"export const {name} = {json.dumps(value)};\n" for name, value in constants.items()
     ).encode()
     return {
         name: _StaticFile(
@@ -103,8 +108,10 @@ def _build_connection_allowlist(nodes: Iterable[Node]) -> str:
 class DashboardEndpoints:
     """Holds the files in memory, so that a stalled disk cannot block the event loop."""
 
-    def __init__(self, get_nodes: Callable[[], Iterable[Node]]) -> None:
-        self._get_nodes = get_nodes
+    def __init__(
+        self, get_nodes: Callable[[], Iterable[Node]], page_name: str = "index.html"
+    ) -> None:
+        self._get_nodes, self._page_name = get_nodes, page_name
         self._files = _load_static_files()
 
     def add_routes(self, router: web.UrlDispatcher) -> None:
@@ -113,7 +120,7 @@ class DashboardEndpoints:
         router.add_get("/dashboard/{name}", self._get_file)
 
     async def _get_file(self, request: web.Request) -> web.Response:
-        if (file := self._files.get(request.match_info.get("name", _PAGE_NAME))) is None:
+        if (file := self._files.get(request.match_info.get("name", self._page_name))) is None:
             raise web.HTTPNotFound
         headers = {
             "Cache-Control": "no-cache",

@@ -1,4 +1,4 @@
-"""The process that archives a local cluster. Unlike `polefuse archive`, it ends with the site."""
+"""The processes that archive a local cluster and serve its studies. They end with the site."""
 
 import asyncio
 import contextlib
@@ -12,14 +12,55 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Final
 
+from polefuse.archive.layout import create_archive
+from polefuse.archive.store import Store
+from polefuse.config.site import Site, format_url
+from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS
 from polefuse.logs import configure_logging
+from polefuse.server.dashboard.endpoints import STUDIES_URL_VARIABLE
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
+from polefuse.simulation.real.ports import LOOPBACK_HOST, reserve_ports
 from polefuse.simulation.real.watchdog import Watchdog
 
 _NICENESS: Final = 10
 # The time that the last minute may take: after a run, and after an interruption.
 _FINISH_TIMEOUT_S, _STOP_TIMEOUT_S = 120.0, 4.0
+
+
+def _start_module(
+    arguments: list[str], directory: ClusterDirectory, watchdog: Watchdog
+) -> subprocess.Popen[bytes]:
+    directory.archiver_log_path.parent.mkdir(exist_ok=True)
+    with directory.archiver_log_path.open("ab") as log:
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", *arguments],
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            process_group=0,
+        )
+    watchdog.register_group(process.pid)
+    return process
+
+
+@contextlib.contextmanager
+def run_study_server(directory: ClusterDirectory, site: Site, watchdog: Watchdog) -> Iterator[None]:
+    """Run `polefuse studies`. The dashboards of the nodes that start meanwhile link to it."""
+    create_archive(Store(str(directory.archive_path)), site.name, site.first_frame)
+    with reserve_ports(1) as port:
+        options = [f"--site={directory.site_path}", f"--listen={LOOPBACK_HOST}:{port}"]
+        process = _start_module(
+            ["polefuse", "studies", str(directory.archive_path), *options], directory, watchdog
+        )
+        os.environ[STUDIES_URL_VARIABLE] = format_url("http", LOOPBACK_HOST, port)
+        try:
+            yield
+        finally:
+            del os.environ[STUDIES_URL_VARIABLE]
+            process.kill()
+            watchdog.unregister_group(process.pid)
+            process.wait()
 
 
 @contextlib.contextmanager
@@ -28,14 +69,7 @@ def run_archiver(
 ) -> Iterator[int]:
     """Archive frames, or all from their start if there are none. Provide the process ID."""
     arguments = [__name__, str(directory.path), str(frames.start), str(frames.stop)]
-    with directory.archiver_log_path.open("ab") as log:
-        process = subprocess.Popen(
-            [sys.executable, "-P", "-m", *arguments],
-            stdin=subprocess.DEVNULL,
-            stderr=log,
-            process_group=0,
-        )
-    watchdog.register_group(process.pid)
+    process = _start_module(arguments, directory, watchdog)
     try:
         yield process.pid
         with contextlib.suppress(subprocess.TimeoutExpired):
@@ -51,11 +85,10 @@ def run_archiver(
 
 
 async def _archive_cluster(directory: ClusterDirectory, frames: range) -> None:
+    # The launcher imports this module too, and needs none of these.
     from polefuse.archive.follower import SiteFollower
-    from polefuse.archive.store import Store
     from polefuse.archive.writer import ALL_FRAMES
     from polefuse.client import Client
-    from polefuse.config.site_directory import SiteDirectory
 
     site = SiteDirectory(directory.site_path)
     urls = [node.get_api_url() for node in site.load_header().nodes]

@@ -16,7 +16,7 @@ from polefuse.simulation.faults import FaultSchedule
 from polefuse.simulation.links import list_link_events
 from polefuse.simulation.output_directory import CLUSTER_FILE_NAME
 from polefuse.simulation.progress import ProgressDisplay
-from polefuse.simulation.real.archiver import run_archiver
+from polefuse.simulation.real.archiver import run_archiver, run_study_server
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
 from polefuse.simulation.real.load_generator import (
     LoadGenerator,
@@ -63,6 +63,8 @@ def run_real(
         site_directory = write_site_directory(directory.site_path, site)
         api = NodeApi(site_directory)
         watchdog = stack.enter_context(contextlib.closing(Watchdog()))
+        if has_archive and announce_site:
+            stack.enter_context(run_study_server(directory, site, watchdog))
         cluster = LocalCluster(scenario, history.complete, directory, api, watchdog)
         stack.callback(cluster.close)
         cluster.start_nodes()

@@ -1,7 +1,7 @@
 // Binds the buttons, the timeline and the keyboard to an IntersectionView.
 
 import { FRAME_PERIOD_MS } from "./constants.js";
-import { getElement, handleRowClicks } from "./dom.js";
+import { getElement, handleRowClicks, revealPanel } from "./dom.js";
 
 const SHIFT_STEP_FRAMES = 10;
 
@@ -11,7 +11,7 @@ function handleKey(view, event) {
   if (event.key === "ArrowLeft") view.stepFrames(-frameCount);
   else if (event.key === "ArrowRight") view.stepFrames(frameCount);
   else if (event.key.toLowerCase() === "l") view.showLive();
-  else if (event.key === " " && !event.target.matches("button, summary")) view.togglePlayback();
+  else if (event.key === " " && !event.target.matches("button:not(#hazards > *), summary")) view.togglePlayback();
   else return;
   event.preventDefault();
 }
@@ -23,10 +23,13 @@ export function bindControls(view) {
     "toggle-playback": () => view.togglePlayback(),
     "show-live": () => view.showLive(),
     "edit-map": () => location.assign(`/dashboard/map_editor.html#intersection=${view.feed.intersection.id}`),
-    "scan-earlier": () => view.feed.scanEarlierFrames(),
+    "scan-earlier": () => view.feed.canScanEarlier && view.feed.scanEarlierFrames(),
   };
   for (const [id, handler] of Object.entries(clickHandlers)) getElement(id).addEventListener("click", handler);
-  handleRowClicks(getElement("hazards"), (id) => view.showHazard(id));
+  handleRowClicks(getElement("hazards"), (id) => {
+    view.showHazard(id);
+    revealPanel("intersection");
+  });
   getElement("seek").addEventListener("submit", (event) => {
     event.preventDefault();
     view.showFrame(Math.floor(new Date(getElement("seek-time").value) / FRAME_PERIOD_MS));

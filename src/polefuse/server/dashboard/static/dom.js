@@ -15,6 +15,9 @@ export function setText(id, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
+/** Scroll to the panel id, which in a narrow window may be far from the list that selects its content. */
+export const revealPanel = (id) => getElement(id).scrollIntoView({ block: "nearest" });
+
 /** Give container one row per item. Rows are reused by item.id, so they keep focus and hover. */
 export function updateRows(container, tag, items, fillRow) {
   const rows = new Map([...container.children].map((row) => [row.dataset.id, row]));

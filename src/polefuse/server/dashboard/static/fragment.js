@@ -1,6 +1,6 @@
 // The URL fragment, which browsers never send to a server: token, intersection and frame.
 
-/** intersection is its text if that is no integer. */
+/** intersection and frame are their text if that is no integer. */
 export function readFragment(address = location.href) {
   const parameters = new URLSearchParams(new URL(address).hash.slice(1));
   const parseInteger = (name) =>
@@ -8,7 +8,7 @@ export function readFragment(address = location.href) {
   return {
     token: parameters.get("token"),
     intersection: parseInteger("intersection") ?? parameters.get("intersection"),
-    frame: parseInteger("frame"),
+    frame: parseInteger("frame") ?? parameters.get("frame"),
   };
 }
 

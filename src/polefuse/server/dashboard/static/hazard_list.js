@@ -31,7 +31,8 @@ function fillEventRow(row, { firstFrame, classes, hazard }) {
 
 export function renderHazards(feed, displayedFrame) {
   setText("scan-range", describeScan(feed));
-  getElement("scan-earlier").disabled = !feed.canScanEarlier;
+  // A disabled button would lose the focus.
+  getElement("scan-earlier").ariaDisabled = !feed.canScanEarlier;
   updateRows(getElement("hazards"), "button", feed.listScannedEvents(), (row, event) => {
     fillEventRow(row, event);
     row.setAttribute("aria-current", displayedFrame >= event.firstFrame && displayedFrame <= event.lastFrame);

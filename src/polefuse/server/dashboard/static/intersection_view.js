@@ -1,7 +1,6 @@
 // The selected intersection: switches between live and saved frames, and renders its panels.
 
-import { createDrawScheduler, getColor } from "./canvas.js";
-import { CLASS_NAMES } from "./constants.js";
+import { createDrawScheduler } from "./canvas.js";
 import { createElement, getElement, setText } from "./dom.js";
 import { formatDuration, formatTimestamp } from "./format.js";
 import { updateFragment } from "./fragment.js";
@@ -10,19 +9,11 @@ import { listAlarms } from "./hazard_log.js";
 import { IntersectionFeed } from "./intersection_feed.js";
 import { Playback } from "./playback.js";
 import { renderPoles } from "./pole_list.js";
-import { CONFIDENT_SCORE, drawScene } from "./scene.js";
+import { CONFIDENT_SCORE, drawScene, renderClassLegend } from "./scene.js";
 import { describeLiveNotice, describeSavedNotice, renderOverlay } from "./scene_overlay.js";
 import { buildLiveTimeline, buildSavedTimeline, drawTimeline, findFrame } from "./timeline.js";
 
 const STALENESS_CHECK_INTERVAL_MS = 200;
-
-function renderClassLegend() {
-  getElement("class-legend").replaceChildren(...CLASS_NAMES.map((name) => {
-    const item = createElement("span", "", name);
-    item.style.setProperty("--state", getColor(name));
-    return item;
-  }));
-}
 
 function listFrameFacts(result) {
   const confidentCount = result.objects.filter(({ score }) => score >= CONFIDENT_SCORE).length;
@@ -77,7 +68,7 @@ export class IntersectionView {
   }
 
   showLive() {
-    this.#playback?.setPlaying(false);
+    this.#playback?.close();
     this.#playback = null;
     this.#updateAddress();
     this.#requestRender();
@@ -126,7 +117,7 @@ export class IntersectionView {
     renderOverlay(notice);
     drawScene(getElement("scene"), feed, result);
     drawTimeline(getElement("timeline"), this.#timeline);
-    renderPoles(this.#site, feed.intersection, result, playback ? new Map() : this.#poleFaults);
+    renderPoles(this.#site, feed.intersection, notice?.state === "abstain" ? outcome : result, playback ? new Map() : this.#poleFaults);
     renderHazards(feed, outcome?.frame);
     getElement("frame-facts").replaceChildren(...(result ? listFrameFacts(result) : []).flatMap(
       ([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));
@@ -142,7 +133,7 @@ export class IntersectionView {
     getElement("mode").dataset.state = state;
     setText("mode", { saved: "SAVED", offline: "NO DATA", pending: "CONNECTING", late }[state] ?? "LIVE");
     getElement("scene-frame").classList.toggle("saved", !this.isLive);
-    getElement("show-live").disabled = getElement("next-frame").disabled = this.isLive;
+    getElement("show-live").ariaDisabled = getElement("next-frame").disabled = this.isLive;
     setText("toggle-playback", this.isLive || this.#playback.isPlaying ? "Pause" : "Play");
   }
 }

@@ -3,9 +3,10 @@
 import { createDrawScheduler } from "./canvas.js";
 import { CityMap } from "./city_map.js";
 import { ClusterMonitor } from "./cluster_monitor.js";
+import { STUDIES_URL } from "./constants.js";
 import { bindControls } from "./controls.js";
-import { getElement, handleRowClicks, setText } from "./dom.js";
-import { readFragment } from "./fragment.js";
+import { getElement, handleRowClicks, revealPanel, setText } from "./dom.js";
+import { formatFragment, readFragment } from "./fragment.js";
 import { renderBanner, renderSummary } from "./header.js";
 import { IntersectionView } from "./intersection_view.js";
 import { sumHistograms, sumValues } from "./latency.js";
@@ -23,11 +24,17 @@ addEventListener("hashchange", () => readFragment().token && location.reload());
 const { api, topology } = await signIn();
 getElement("dashboard").hidden = false;
 
+// The token is added only on a click, so that a copied link does not hold it.
+Object.assign(getElement("studies-link"), { hidden: !STUDIES_URL, href: `${STUDIES_URL}/` }).addEventListener("click", (event) => {
+  event.preventDefault();
+  location.assign(`${STUDIES_URL}/${formatFragment({ token: api.token, intersection: null, frame: null })}`);
+});
+
 const requestRender = createDrawScheduler(getElement("dashboard"), renderCity);
 const monitor = new ClusterMonitor(api, topology, requestRender);
 const view = new IntersectionView(api);
-const map = new CityMap(selectIntersection);
-const rankingList = new RankingList(selectIntersection);
+const map = new CityMap(handleIntersectionClick);
+const rankingList = new RankingList(handleIntersectionClick);
 const latencyChart = new LatencyChart();
 let site = null;
 let ranking = [];
@@ -41,6 +48,18 @@ function selectIntersection(id) {
   view.showIntersection(site, site.intersections.get(id) ?? site.intersections.values().next().value);
   requestRender();
   if (isUnknown && Number.isInteger(id)) selectRemovedIntersection(id);
+}
+
+function handleIntersectionClick(id) {
+  selectIntersection(id);
+  revealPanel("intersection");
+}
+
+/** Show frame, which is null for the live view, or text that the address gave instead of a number. */
+function selectFrame(frame) {
+  if (Number.isInteger(frame)) return view.showFrame(frame);
+  view.showLive();
+  if (frame) setText("selection-error", `"${frame.slice(0, 40)}" is not a frame number, so the live view is shown.`);
 }
 
 /** Show the saved frame of the intersection id if it was removed, and no live frame is shown. */
@@ -76,8 +95,7 @@ function refreshSelection() {
 function applyFragment({ token, intersection, frame }) {
   if (token) return;
   selectIntersection(intersection);
-  if (frame === null) view.showLive();
-  else view.showFrame(frame);
+  selectFrame(frame);
 }
 
 function renderCity() {
@@ -104,10 +122,10 @@ function renderCity() {
 const initialFragment = readFragment();
 adoptSite();
 selectIntersection(initialFragment.intersection);
-view.showFrame(initialFragment.frame);
+selectFrame(initialFragment.frame);
 bindControls(view);
 addEventListener("hashchange", ({ newURL }) => applyFragment(readFragment(newURL)));
 handleRowClicks(getElement("sectors"), (sectorId) => {
   const worst = ranking.find(({ intersection }) => intersection.sector.id === sectorId);
-  if (worst) selectIntersection(worst.id);
+  if (worst) handleIntersectionClick(worst.id);
 });

@@ -3,6 +3,7 @@
 import { FRAME_PERIOD_MS } from "./constants.js";
 
 const CLIP_RADIUS_FRAMES = 50;
+const RETRY_INTERVAL_MS = 2000;
 
 export class Playback {
   frame = null;
@@ -13,6 +14,7 @@ export class Playback {
   error = null;
   #request = null;
   #timer = null;
+  #retryTimer = null;
 
   constructor(feed, handleChange) {
     Object.assign(this, { feed, handleChange });
@@ -35,14 +37,31 @@ export class Playback {
 
   setPlaying(isPlaying) {
     clearInterval(this.#timer);
-    const advanceFrame = () => this.isLoading || this.seekFrame(this.feed.clampFrame(this.frame + 1));
-    this.#timer = isPlaying ? setInterval(advanceFrame, FRAME_PERIOD_MS) : null;
+    this.#timer = isPlaying ? setInterval(() => this.isLoading || this.#advanceFrame(), FRAME_PERIOD_MS) : null;
+    this.handleChange();
+  }
+
+  /** Stop all reads and changes. */
+  close() {
+    this.#request = null;
+    clearTimeout(this.#retryTimer);
+    this.setPlaying(false);
+  }
+
+  /** The displayed frame stays until the next one has been read. */
+  async #advanceFrame() {
+    const [displayedFrame, frame] = [this.frame, this.feed.clampFrame(this.frame + 1)];
+    if (!this.results.has(frame)) await this.#loadClip(frame);
+    if (this.frame === displayedFrame) this.frame = frame;
     this.handleChange();
   }
 
   async #loadClip(frame) {
     const [firstFrame, lastFrame] = [frame - CLIP_RADIUS_FRAMES, frame + CLIP_RADIUS_FRAMES];
-    Object.assign(this, { firstFrame, lastFrame, results: new Map(), error: null });
+    const { newestResult } = this.feed;
+    Object.assign(this, { firstFrame, lastFrame, error: null });
+    if (newestResult?.frame === frame) this.results.set(frame, newestResult);
+    clearTimeout(this.#retryTimer);
     // The frames on either side of frame may be undecided, lost or in the future.
     const request = this.feed.fetchSavedResults(firstFrame, lastFrame)
       .catch(() => this.feed.fetchSavedResults(firstFrame, frame))
@@ -54,6 +73,7 @@ export class Playback {
     this.results = new Map(results.map((result) => [result.frame, result]));
     this.error = error;
     if (error) this.setPlaying(false);
+    if (error && !(error.status < 500)) this.#retryTimer = setTimeout(() => this.#loadClip(this.frame), RETRY_INTERVAL_MS);
     this.handleChange();
   }
 }

@@ -1,7 +1,8 @@
 // One result from above, with north at the top. scale is in pixels per metre throughout.
 
 import { drawLine, drawText, getColor, prepareCanvas, traceCircle } from "./canvas.js";
-import { PUBLISHED_RADIUS_M, TOKENS_PER_POLE } from "./constants.js";
+import { CLASS_NAMES, PUBLISHED_RADIUS_M, TOKENS_PER_POLE } from "./constants.js";
+import { createElement, getElement } from "./dom.js";
 import { formatIdentifier, formatPoleLetter } from "./format.js";
 import { isAlarmHazard } from "./hazard_log.js";
 import { projectPosition } from "./site.js";
@@ -123,6 +124,14 @@ function drawHazard(context, hazard, objects, scale) {
   const bottomY = Math.max(...positions.map(([, y], index) => y + radii[index]));
   const labelY = topY - 26 > -PUBLISHED_RADIUS_M * scale ? topY - 16 : bottomY + 16;
   drawAlarmLabel(context, hazard, (positions[0][0] + positions[1][0]) / 2, labelY);
+}
+
+export function renderClassLegend() {
+  getElement("class-legend").replaceChildren(...CLASS_NAMES.map((name) => {
+    const item = createElement("span", "", name);
+    item.style.setProperty("--state", getColor(name));
+    return item;
+  }));
 }
 
 /** Without a result the canvas stays blank, because a background alone would be an empty road. */

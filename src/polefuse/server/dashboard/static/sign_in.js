@@ -27,7 +27,7 @@ export async function signIn() {
   for (; ; token = null) {
     token ||= await promptForToken();
     try {
-      if (!/^[!-~]+$/.test(token)) throw new Error("a token is printable ASCII without spaces");
+      if (!/^[!-~]{1,1000}$/.test(token)) throw new Error("a token is printable ASCII without spaces, of at most 1,000 characters");
       const api = new ApiClient(token);
       const [topology] = await api.fetchValues("/v1/site");
       sessionStorage.setItem(STORAGE_KEY, token);

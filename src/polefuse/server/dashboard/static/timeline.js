@@ -64,8 +64,11 @@ export function drawTimeline(canvas, timeline) {
   }
   context.globalAlpha = 1;
   drawLine(context, [0, computeY(axis.limit)], [width, computeY(axis.limit)], "hazard", [4, 4]);
-  drawText(context, axis.title, 8, 11, "muted", "left");
-  drawText(context, `${formatFrameTime(firstFrame)} – ${formatFrameTime(lastFrame)}`, width - 8, 11, "muted", "right");
+  const range = `${formatFrameTime(firstFrame)} – ${formatFrameTime(lastFrame)}`;
+  const titles = [axis.title, axis.title.split(" · ")[0]];
+  const title = titles.find((text) => context.measureText(`${text}   ${range}`).width < width - 16);
+  drawText(context, title ?? "", 8, 11, "muted", "left");
+  drawText(context, range, width - 8, 11, "muted", "right");
   if (cursorFrame === undefined) return;
   const cursorX = computeX(cursorFrame + 0.5);
   context.lineWidth = 2;

@@ -1,0 +1,78 @@
+"""polefuse studies"""
+
+import logging
+import os
+import ssl
+from pathlib import Path
+from typing import Annotated, Final
+
+import typer
+from aiohttp import web
+
+from polefuse.archive.layout import read_manifest
+from polefuse.archive.store import Store
+from polefuse.cli.client_options import UrlsOption
+from polefuse.cli.server_addresses import parse_address
+from polefuse.cli.study_options import ArchiveArgument
+from polefuse.client import Client
+from polefuse.config.site import format_url, is_loopback_host
+from polefuse.config.site_directory import SiteDirectory
+from polefuse.errors import InputError
+from polefuse.logs import configure_logging
+from polefuse.server.dashboard.studies import StudyEndpoints
+
+_DEFAULT_PORT: Final = 7392
+_NICENESS: Final = 10
+_SHUTDOWN_TIMEOUT_S: Final = 1.0
+
+
+def _load_tls(certificate_path: Path, key_path: Path | None) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(certificate_path, key_path)
+    except OSError as error:
+        raise InputError(
+            f"--certificate {certificate_path} with --key {key_path}: {error}"
+        ) from None
+    return context
+
+
+def run_command(
+    location: ArchiveArgument,
+    listen: Annotated[str, typer.Option(metavar="HOST[:PORT]")] = f"127.0.0.1:{_DEFAULT_PORT}",
+    certificate_path: Annotated[
+        Path | None, typer.Option("--certificate", help="PEM file. Serve HTTPS.")
+    ] = None,
+    key_path: Annotated[
+        Path | None, typer.Option("--key", help="PEM file, unless --certificate has the key.")
+    ] = None,
+    site_directory: Annotated[
+        Path,
+        typer.Option("--site", envvar="POLEFUSE_SITE", help="Directory with site.toml and ca.pem."),
+    ] = Path(),
+    urls: UrlsOption = None,
+) -> None:
+    """Serve the dashboard's page of counts and conflicts. The site verifies its users' tokens."""
+    host, port = parse_address(listen, "--listen", _DEFAULT_PORT)
+    if not certificate_path and not is_loopback_host(host):
+        raise InputError(f"tokens would reach {host} unencrypted; pass --certificate")
+    tls = _load_tls(certificate_path, key_path) if certificate_path else None
+    read_manifest(store := Store(location))
+    directory = SiteDirectory(site_directory)
+    node_urls = urls or [node.get_api_url() for node in directory.load_header().nodes]
+    ca_path = directory.ca_path if directory.ca_path.exists() else None
+    endpoints = StudyEndpoints(store, lambda token: Client(node_urls, token, ca_path))
+    configure_logging(logging.StreamHandler())
+    os.nice(_NICENESS)  # The host may also run a node.
+    url = format_url("https" if tls else "http", host, port)
+    try:
+        web.run_app(
+            endpoints.build_application(),
+            host=host,
+            port=port,
+            ssl_context=tls,
+            shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
+            print=lambda _: print(f"Studies: {url}/", flush=True),
+        )
+    except OSError as error:
+        raise InputError(f"--listen {listen}: {error.strerror}") from None

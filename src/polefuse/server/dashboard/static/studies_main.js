@@ -1,0 +1,208 @@
+// Entry point of the studies page: signs in, then connects the queries to the panels.
+
+import { sleepFor } from "./api.js";
+import { FRAME_PERIOD_MS } from "./constants.js";
+import { fillStatusRow, getElement, handleRowClicks, revealPanel, setText, updateRows } from "./dom.js";
+import { formatCount, formatIdentifier, formatPercent, formatTimestamp } from "./format.js";
+import { readFragment, updateFragment } from "./fragment.js";
+import { signIn } from "./sign_in.js";
+import { projectPosition } from "./site.js";
+import { StudyClient } from "./studies_api.js";
+import { StudyMap } from "./studies_map.js";
+import { StudyReplay } from "./studies_replay.js";
+import { renderTurningDiagram, VolumeChart } from "./studies_volumes.js";
+
+const LISTED_INTERSECTION_COUNT = 50;
+const LISTED_CONFLICT_COUNT = 200;
+const RETRY_INTERVAL_MS = 5000;
+const MINUTE_MS = 60_000;
+const DAY_MS = 1440 * MINUTE_MS;
+const DEFAULT_PERIOD_MS = 7 * DAY_MS;
+// The longest period in days, the bin, and its label.
+const BIN_SIZES = [[2, "15min", "15 minutes"], [14, "hour", "hour"], [Infinity, "day", "day"]];
+
+addEventListener("hashchange", () => readFragment().token && location.reload());
+const { api, topology: site } = await signIn();
+getElement("dashboard").hidden = false;
+document.title = `${site.name} · polefuse studies`;
+setText("site-name", site.name);
+
+const client = new StudyClient(api.token);
+const map = new StudyMap(handleIntersectionClick);
+const replay = new StudyReplay(selectConflict);
+const chart = new VolumeChart();
+// What the panels show. selection is the period and the kind, as parameters of a query.
+let [selection, rankingKey, ranks, conflicts] = [null, null, [], []];
+let [selectedId, selectedConflictId] = [readFragment().intersection, null];
+let [loading, clipLoading] = [new AbortController(), new AbortController()];
+
+function showBanner(text, state = "abstain") {
+  setText("banner", text);
+  Object.assign(getElement("banner"), { hidden: !text }).dataset.state = state;
+}
+
+/** Run action, and return whether it has succeeded. The banner shows its error. */
+async function reportErrors(action) {
+  try {
+    await action();
+    return true;
+  } catch (error) {
+    if (error.name !== "AbortError") showBanner(`Cannot read the archive: ${error.message}.`);
+    return false;
+  }
+}
+
+function restartLoading() {
+  loading.abort();
+  clipLoading.abort();
+  return (loading = new AbortController()).signal;
+}
+
+function renderRanking() {
+  const text = getElement("search").value.trim().toLowerCase();
+  const matches = ranks.filter(({ id, name }) => name.toLowerCase().includes(text) || String(id) === text);
+  updateRows(getElement("ranking"), "button", matches.slice(0, LISTED_INTERSECTION_COUNT), (row, rank) => {
+    const worst = rank.max_severity === null ? "" : `, worst ${rank.max_severity}`;
+    const found = rank.conflicts === null ? "" : `${formatCount(Number(rank.conflicts), "conflict")}${worst} · `;
+    const label = rank.value === null ? "–" : `${rank.value.toFixed(1)}${rankingKey === "rate" ? " per hour" : ""}`;
+    const state = rank.value ? "hazard" : rank.isObserved ? "ok" : "offline";
+    fillStatusRow(row, { name: rank.name, detail: `${found}${formatPercent(rank.observed_share)} observed`, state, label });
+    row.setAttribute("aria-current", rank.id === selectedId);
+  });
+  map.showRanks(ranks, selectedId);
+}
+
+function renderConflicts(emptyText) {
+  const list = getElement("conflicts");
+  list.dataset.empty = emptyText ?? list.dataset.empty;
+  setText("conflict-summary", conflicts.length === LISTED_CONFLICT_COUNT ? `the worst ${conflicts.length}` : "");
+  updateRows(list, "button", conflicts, (row, item) => {
+    const encroachment = item.post_encroachment_time_s === null ? "" : ` · PET ${item.post_encroachment_time_s} s`;
+    fillStatusRow(row, {
+      name: `${formatTimestamp(new Date(item.time))} · ${item.a_class} and ${item.b_class}`,
+      detail: `${formatIdentifier(item.kind)} · TTC ${item.min_time_to_collision_s} s${encroachment} · ${item.max_speed_m_s} m/s`,
+      state: "hazard",
+      label: item.severity,
+    });
+    row.setAttribute("aria-current", item.id === selectedConflictId);
+  });
+}
+
+function clearIntersection(name, emptyText) {
+  setText("intersection-name", name);
+  [conflicts, selectedConflictId] = [[], null];
+  renderConflicts(emptyText);
+  replay.showConflicts(conflicts, []);
+  chart.showRows([]);
+  renderTurningDiagram([]);
+}
+
+async function selectConflict(id) {
+  clipLoading.abort();
+  const { signal } = clipLoading = new AbortController();
+  const conflict = conflicts[id] ?? null;
+  selectedConflictId = id;
+  renderConflicts();
+  replay.showClip(null, []);
+  if (!conflict) return;
+  revealPanel("intersection");
+  await reportErrors(async () => replay.showClip(
+    conflict, await client.fetchJson("/v1/clip", { intersection: selectedId, frame: conflict.frame }, signal)));
+}
+
+async function selectIntersection(id) {
+  const signal = restartLoading();
+  const rank = ranks.find((item) => item.id === id) ?? ranks[0];
+  selectedId = rank.id;
+  updateFragment({ intersection: selectedId });
+  getElement("live-link").href = `${rank.dashboard_url}/#intersection=${selectedId}`;
+  renderRanking();
+  clearIntersection(rank.name, "Loading…");
+  const { kind, ...period } = { ...selection, intersection: selectedId };
+  const days = ((period.to || Date.now() / FRAME_PERIOD_MS) - period.from) * FRAME_PERIOD_MS / DAY_MS;
+  const [, bin, binLabel] = BIN_SIZES.find(([maxDays]) => days <= maxDays);
+  const [conflictRows, volumeRows, turnRows] = await Promise.all([
+    client.fetchRows("/v1/conflicts", { ...period, kind, limit: LISTED_CONFLICT_COUNT }, signal),
+    client.fetchRows("/v1/counts", { ...period, bin, sum_over: ["leg", "movement", "class"] }, signal),
+    client.fetchRows("/v1/counts", { ...period, bin: "total", sum_over: "class" }, signal),
+  ]);
+  conflicts = conflictRows.map((row, index) => ({ ...row, id: index }));
+  renderConflicts(rank.isObserved ? "No conflict in the observed time." : "Nothing was observed in this period.");
+  replay.showConflicts(conflicts, []);
+  chart.showRows(volumeRows, binLabel);
+  renderTurningDiagram(turnRows);
+  if (!conflicts.length) return;
+  // The traffic of one clip outlines the roads.
+  const clip = await client.fetchJson("/v1/clip", { intersection: selectedId, frame: conflicts[0].frame }, signal);
+  if (selectedConflictId === null) replay.showConflicts(conflicts, clip);
+}
+
+function handleIntersectionClick(id) {
+  showBanner("");
+  revealPanel("intersection");
+  reportErrors(() => selectIntersection(id));
+}
+
+async function showPeriod() {
+  const signal = restartLoading();
+  const readFrame = (id) => getElement(id).value && Math.floor(new Date(getElement(id).value) / FRAME_PERIOD_MS);
+  [selection, ranks] = [null, []];
+  renderRanking();
+  clearIntersection("", "");
+  showBanner("Reading the archive…", "saved");
+  const parameters = { from: readFrame("from"), to: readFrame("to"), kind: getElement("kind").value };
+  if (!parameters.from || !parameters.to) {
+    const extent = await client.fetchJson("/v1/extent", {}, signal);
+    parameters.from ||= extent.first_frame;
+    // A later start gets the server's explanation of what the archive covers.
+    if (parameters.from < extent.stop_frame) parameters.to ||= extent.stop_frame;
+  }
+  const key = getElement("rank").value;
+  const [rows, { intersections }] = await Promise.all([
+    client.fetchRows("/v1/conflicts", { ...parameters, rank: key }, signal),
+    client.fetchJson("/v1/site", {}, signal),
+  ]);
+  const itemsById = new Map(intersections.map((item) => [String(item.id), item]));
+  [selection, rankingKey] = [parameters, key];
+  ranks = rows.filter((row) => itemsById.has(row.intersection)).map((row) => {
+    const item = itemsById.get(row.intersection);
+    const [xM, yM] = projectPosition(item, intersections[0]);
+    const value = key === "rate" ? row.conflicts_per_hour : row.max_severity;
+    return { ...row, ...item, xM, yM, value: value && Number(value), isObserved: row.conflicts !== null };
+  });
+  showBanner("");
+  await selectIntersection(selectedId);
+}
+
+/** Wait for the archive's first minute, and start with its last week. */
+async function showDefaultPeriod() {
+  const setStart = async () => {
+    const { first_frame: firstFrame, stop_frame: stopFrame } = await client.fetchJson("/v1/extent", {});
+    const startMs = stopFrame * FRAME_PERIOD_MS - DEFAULT_PERIOD_MS;
+    if (startMs < firstFrame * FRAME_PERIOD_MS || getElement("from").value) return;
+    const localMs = startMs - new Date(startMs).getTimezoneOffset() * MINUTE_MS;
+    getElement("from").value = `${new Date(localMs).toISOString().slice(0, 10)}T00:00`;
+  };
+  while (!await reportErrors(setStart)) await sleepFor(RETRY_INTERVAL_MS);
+  await reportErrors(showPeriod);
+}
+
+function bindDownload(name, path, getParameters) {
+  getElement(`download-${name}`).addEventListener("click", () => selection && reportErrors(() => {
+    const parameters = { ...selection, ...getParameters() };
+    return client.downloadCsv(path, parameters, `${[name, parameters.intersection ?? []].flat().join("-")}.csv`);
+  }));
+}
+
+getElement("period").addEventListener("submit", (event) => {
+  event.preventDefault();
+  selectedId = null;
+  reportErrors(showPeriod);
+});
+getElement("search").addEventListener("input", renderRanking);
+handleRowClicks(getElement("ranking"), handleIntersectionClick);
+handleRowClicks(getElement("conflicts"), selectConflict);
+bindDownload("ranking", "/v1/conflicts", () => ({ rank: rankingKey }));
+bindDownload("conflicts", "/v1/conflicts", () => ({ intersection: selectedId }));
+bindDownload("counts", "/v1/counts", () => ({ intersection: selectedId }));
+showDefaultPeriod();

@@ -1,0 +1,191 @@
+"""The studies page in headless Chromium: over HTTPS on a scripted archive, and in `polefuse up`."""
+
+import contextlib
+import csv
+import re
+import socket
+
+import msgspec
+import pytest
+
+pytest.importorskip("playwright")
+
+from playwright.sync_api import expect
+
+from polefuse.config.certificates import create_authority, create_node_certificate
+from polefuse.config.site import Node
+from polefuse.simulation.real.ports import reserve_ports
+from tests.support.archive.scenes import LEFT, MIDNIGHT, NORTH_CROSSING, SECTOR, Archive, Scene
+from tests.support.archive.site import TOKEN, ScriptedSite
+from tests.support.commands import run_command, start_command
+from tests.support.dashboard.browser import CHROMIUM_PATH
+from tests.support.fork_server import COMMAND, start_process
+from tests.support.process_cluster import wait_until
+
+pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="Chromium is not on PATH")
+NAMES = ("Église <b>1</b>", "=1+1")
+PERIOD = range(MIDNIGHT, MIDNIGHT + 1800)
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    """Return the URL and the archive's directory. The site has no frames any more."""
+    directory, scene = tmp_path_factory.mktemp("studies"), Scene()
+    for offset in (100, 700):
+        scene.add_step_out(MIDNIGHT + offset, 6)
+    scene.add_step_out(MIDNIGHT + 580, 10, intersection=1)
+    scene.add_user(MIDNIGHT + 300, LEFT)
+    scene.add_user(MIDNIGHT + 300, NORTH_CROSSING, "pedestrian")
+    scene.abstains |= {(frame, 1) for frame in PERIOD[1200:]}
+    items = (
+        msgspec.structs.replace(item, name=name)
+        for item, name in zip(SECTOR.intersections, NAMES, strict=True)
+    )
+    sector = msgspec.structs.replace(SECTOR, intersections=tuple(items))
+    Archive(str(directory / "archive")).write_period(scene.list_outcomes, PERIOD, sector=sector)
+    pair = create_node_certificate(create_authority(), Node(0, "n0", "127.0.0.1"))
+    (directory / "server.pem").write_text(pair.certificate + pair.private_key)
+    with ScriptedSite([(PERIOD.stop, b"")]) as site, reserve_ports(1) as port:
+        site.scopes["limited"] = [1]
+        options = (
+            f"--url={site.urls[0]}",
+            f"--listen=127.0.0.1:{port}",
+            f"--certificate={directory}/server.pem",
+        )
+        process = start_process([*COMMAND, "studies", directory / "archive", *options])
+        try:
+            wait_until(lambda: socket.create_connection(("127.0.0.1", port)).close() or True)
+            yield f"https://127.0.0.1:{port}", directory / "archive"
+        finally:
+            process.kill()
+            process.wait()
+
+
+@pytest.fixture
+def page(browser):
+    options = {"timezone_id": "America/Los_Angeles", "locale": "en-US", "ignore_https_errors": True}
+    with contextlib.closing(
+        browser.new_page(viewport={"width": 1600, "height": 1000}, **options)
+    ) as page:
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error.stack))
+        page.on(
+            "console",
+            lambda message: "Security Policy" in message.text and errors.append(message.text),
+        )
+        yield page
+    assert errors == []
+
+
+def download_rows(page, name):
+    with page.expect_download() as download:
+        page.click(f"#download-{name}")
+    content = download.value.path().read_text("utf-8")
+    assert content.startswith("\ufeff")
+    return list(csv.DictReader(content[1:].splitlines()))
+
+
+def test_page_ranks_replays_counts_and_downloads(page, server):
+    page.goto(f"{server[0]}/#token={TOKEN}")
+    expect(page.locator("#ranking .name")).to_have_text(list(NAMES))
+    expect(page.locator("#conflicts > button")).to_have_count(2)
+    expect(page.locator(".leg[data-side=west] [data-movement]")).to_have_text(["↑ 1", "→ 2", "↓ 0"])
+    expect(page.locator(".leg[data-side=north] .crosswalk")).to_have_text("1 on foot")
+    rows = download_rows(page, "counts")
+    assert (rows[0]["bin_start"], rows[0]["intersection_name"]) == (
+        "2024-10-03T17:00:00-07:00",
+        NAMES[0],
+    )
+    page.select_option("#rank", "severity")
+    page.click("#period button")
+    expect(page.locator("#intersection-name")).to_have_text(NAMES[1])
+    expect(page.locator(".leg[data-side=centre]")).to_contain_text("66.6% observed")
+    assert [row["intersection_name"] for row in download_rows(page, "ranking")] == [
+        "'=1+1",
+        NAMES[0],
+    ]
+    (conflict,) = download_rows(page, "conflicts")
+    page.click("#conflicts > button")
+    expect(page.locator("#toggle-playback")).to_have_text("Pause")
+    for position in (0, 50):  # in the minute before the conflict's, and at the conflict
+        page.locator("#replay-position").fill(str(position))
+        expect(page.locator("#frame-time")).to_contain_text(
+            f"frame {int(conflict['frame']) + position - 50}"
+        )
+        expect(page.locator("#scene-notice")).to_be_empty()
+    assert TOKEN not in page.url
+
+
+def test_unobserved_or_wrong_period_is_not_shown_as_empty(page, server):
+    page.goto(f"{server[0]}/#token=limited")
+    expect(page.locator("#conflicts > button")).to_have_count(1)
+    page.fill("#from", "2024-10-03T17:02")
+    page.click("#period button")
+    expect(page.locator("#conflicts")).to_have_attribute(
+        "data-empty", "Nothing was observed in this period."
+    )
+    expect(page.locator(".leg[data-side=centre]")).to_have_text("\N{EN DASH}0% observed")
+    page.fill("#from", "2024-10-04T17:00")
+    page.click("#period button")
+    expect(page.locator("#banner")).to_contain_text(
+        "lacks that period; it covers 2024-10-03T17:00:00-07:00"
+    )
+    expect(page.locator("#ranking > *")).to_have_count(0)
+
+
+def test_limited_token_gets_only_its_intersections(page, server):
+    def fetch_path(path, token="limited"):
+        return page.request.get(server[0] + path, headers={"Authorization": f"Bearer {token}"})
+
+    for path in (
+        "/v1/site?",
+        "/v1/counts?",
+        "/v1/conflicts?",
+        "/v1/conflicts?rank=rate&",
+        f"/v1/clip?frame={MIDNIGHT}&",
+    ):
+        assert fetch_path(f"{path}intersection=0").status == 403
+        assert fetch_path(f"{path}intersection=1").status == 200
+        assert fetch_path(f"{path}intersection=1", "wrong").status == 401
+        assert "glise" not in fetch_path(path).text()
+    assert fetch_path("/v1/counts?bin=week").status == 400
+
+
+def test_narrow_page_scrolls_to_a_replay_and_says_that_its_tracks_are_deleted(page, server):
+    page.set_viewport_size({"width": 390, "height": 800})
+    (server[1] / "tracks").rename(server[1] / "moved")
+    try:
+        page.goto(f"{server[0]}/#token={TOKEN}")
+        page.locator("#conflicts > button").last.click()
+        expect(page.locator("#scene-notice")).to_have_text(
+            "The archive has no tracks of this frame."
+        )
+    finally:
+        (server[1] / "moved").rename(server[1] / "tracks")
+    expect(page.locator("#scene")).to_be_in_viewport(ratio=0.9)
+    assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def test_other_hosts_are_served_only_over_https(server):
+    assert "unencrypted" in run_command("studies", server[1], "--listen=0.0.0.0").stderr
+
+
+@pytest.mark.processes
+def test_up_links_to_its_studies_and_archives_its_last_seconds(page, tmp_path):
+    with start_command("up", "--set=site.intersections=1", "--output", tmp_path) as process:
+        page.goto(process.stdout.readline().split()[1].decode())
+        log_path = tmp_path / "nodes/archiver.log"
+        wait_until(
+            lambda: all(text in log_path.read_text() for text in ("Studies:", "sector_resumed")),
+            300,
+        )
+        page.click("#studies-link")
+        expect(page.locator("#site-name")).to_have_text("Simulation")
+        expect(page.locator("#banner:visible, #ranking .name")).to_have_text(
+            re.compile("no frames yet|Intersection 0")
+        )
+        page.wait_for_timeout(2000)
+    assert (
+        Archive(f"{tmp_path}/archive").run_query("conflicts", "--rank=rate")[0]["observed_share"]
+        == "1.0"
+    )
