@@ -3,28 +3,29 @@
     python -m benchmarks.study_speed archiver
     taskset -c 0,1 python -m benchmarks.study_speed queries --intersections 200 --output DIR
 
-archiver replays outcomes of the field world from memory, without HTTP. queries generates the files
-of an archive, which no site produced: each intersection has 20,000 vehicles a day, 10 conflicts an
-hour and 10 short outages a day. Days repeat the same random values. It has only the
-merged days, since these queries read nothing else.
+archiver runs the commands against scripted replicas, which serve 200 intersections of the field
+world. queries generates the files of an archive, which no site produced: each intersection has
+20,000 vehicles a day, 10 conflicts an hour and 10 short outages a day. Days repeat the same random
+values. It has only the merged days, since these queries read nothing else.
 """
 
 import argparse
 import contextlib
+import os
 import subprocess
 import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from itertools import product
+from itertools import cycle, product
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pyarrow as pa
 
 from polefuse.archive.catalog import count_cores
-from polefuse.archive.compaction import write_unit
 from polefuse.archive.layout import (
     CONFLICT_MEASURES,
     DAY_FRAMES,
@@ -37,16 +38,17 @@ from polefuse.archive.layout import (
     get_intersections_path,
 )
 from polefuse.archive.store import Store
-from polefuse.archive.writer import SectorWriter
-from polefuse.config.topology import build_topology
 from polefuse.results.batches import decode_batch
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.scenario_file import load_scenario
 from polefuse.simulation.virtual.archiver import read_history
 from polefuse.simulation.virtual.runner import VirtualRun
+from tests.support.archive.site import TOKEN, ScriptedSite
+from tests.support.commands import wait_until
 
 SECTOR_SIZE, FIRST_DAY, DAY_COUNT = 25, 20_788, 32  # from 2026-12-01
+MAX_EXPORTED_COUNT = 200
 PERIOD = ["--from=2026-12-01", "--to=2027-01-01", "--time-zone=America/New_York"]
 QUERIES = {
     "Totals by leg, movement and class": "counts --bin total",
@@ -68,43 +70,76 @@ SHARES = (
 
 
 def record_outcomes(duration_s):
-    """Return the topology and the outcomes of one sector of the field world."""
+    """Return the stored outcomes of one sector of the field world."""
     overrides = [f"site.intersections={SECTOR_SIZE}", f"duration_s={duration_s}"]
     scenario, progress = load_scenario("field", overrides), ProgressDisplay(is_quiet=True)
     with contextlib.closing(VirtualRun(scenario, prepare_scenario(scenario, progress))) as run:
         run.play_scenario(progress)
-        return run.pool.map_sectors(
-            lambda item: (
-                build_topology(item.context.site),
-                read_history(item, item.context.recorded_frames),
-            )
-        )[0]
-
-
-def time_archiver(topology, outcomes):
-    outcomes = dict(outcomes)
-    frames = range(min(outcomes) + -min(outcomes) % 600 + 600, max(outcomes))
-    for _ in range(4):
-        with tempfile.TemporaryDirectory() as directory:
-            create_archive(store := Store(directory), "Benchmark", 0)
-            writer, times_s = SectorWriter(store, topology.sectors[0]), []
-            writer.resume_archive(frames.start)
-            while (missing := writer.get_missing_frames()).stop <= frames.stop:
-                events, start_s = (
-                    [(frame, outcomes[frame]) for frame in missing],
-                    time.process_time(),
-                )
-                writer.write_minute(missing, events)
-                times_s.append(time.process_time() - start_s)
-            size = np.mean([path.stat().st_size for path in Path(directory).glob("tracks/*/*/*")])
-        start_s = time.process_time()
-        decode_batch(events, has_tokens=False)
-        decoded_rate = SECTOR_SIZE * len(events) / (time.process_time() - start_s)
-        print(
-            f"{decoded_rate:,.0f} results/s decoded, "
-            f"{600 * SECTOR_SIZE / np.mean(times_s[1:]):,.0f} archived; "
-            f"tracks take {size * 1440 / SECTOR_SIZE / 1e6:.0f} MB per intersection and day"
+        (events,) = run.pool.map_sectors(
+            lambda item: read_history(item, item.context.recorded_frames)
         )
+    return [packed for _, packed in events]
+
+
+def measure_command(arguments, wait_for_end):
+    """Return the CPU time and the peak memory in MB of a command, until wait_for_end returns."""
+    command = [sys.executable, "-m", "polefuse", *map(str, arguments)]
+    with subprocess.Popen(
+        command,
+        env=os.environ | {"POLEFUSE_TOKEN": TOKEN},
+        stderr=subprocess.DEVNULL,
+        stdout=subprocess.DEVNULL,
+    ) as process:
+        if wait_for_end:
+            wait_for_end(process)
+            process.terminate()
+        _, _, usage = os.wait4(process.pid, 0)
+    return usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024
+
+
+def time_readers(stored, follow_s):
+    """Serve stored in a loop as 8 sectors. The CPU times include the commands' start."""
+    first_frame = int(time.time() // 60 - 11) * 600
+    frames, sector_count = range(first_frame, first_frame + 6000), 8
+    outcomes = list(zip(range(first_frame, first_frame + 60_000), cycle(stored)))
+    result_count = len(frames) * sector_count * SECTOR_SIZE
+    start_s = time.process_time()
+    for start in range(0, len(frames), 600):
+        decode_batch(outcomes[start : start + 600])
+    print(f"Decoding: {len(frames) * SECTOR_SIZE / (time.process_time() - start_s):,.0f} results/s")
+    with (
+        ScriptedSite(outcomes[: len(frames) + 100], sector_count) as site,
+        tempfile.TemporaryDirectory() as name,
+    ):
+        url, directory = f"--url={site.urls[0]}", Path(name)
+
+        def wait_for_archive(_):
+            wait_until(lambda: len(list(directory.glob("tracks/*/*/*"))) == 10 * sector_count)
+
+        cpu_s, memory_mb = measure_command(["archive", url, "--output", name], wait_for_archive)
+        size = np.mean([path.stat().st_size for path in directory.glob("tracks/*/*/*")])
+        print(f"Catching up: {result_count / cpu_s:,.0f} results/s, {memory_mb:.0f} MB")
+        print(f"Tracks: {size * 1440 / SECTOR_SIZE / 1e6:.0f} MB per intersection and day")
+        for text, suffix in product(("all", "id:0"), ("parquet", "jsonl")):
+            path, period = directory / f"a.{suffix}", [f"--from={frames[0]}", f"--to={frames[-1]}"]
+            count = result_count if text == "all" else len(frames)
+            if (text, suffix) == ("all", "jsonl"):  # All sectors would take 8 GB.
+                text, count = "sector:0", count // sector_count
+            cpu_s, _ = measure_command(["export", text, path, url, *period], None)
+            print(f"export {text} to .{suffix}: {count / cpu_s:,.0f} results/s", flush=True)
+            path.unlink()
+        site.outcomes = dict(outcomes)
+
+        def measure_following(process):
+            time.sleep(30)  # to catch up
+            start_s = sum(psutil.Process(process.pid).cpu_times()[:2])
+            time.sleep(follow_s)
+            cpu_s = sum(psutil.Process(process.pid).cpu_times()[:2]) - start_s
+            print(f"Following: {cpu_s / follow_s:.3f} cores")
+
+        if follow_s:
+            _, memory_mb = measure_command(["archive", url, "--output", name], measure_following)
+            print(f"Following: at most {memory_mb:.0f} MB")
 
 
 def generate_day(generator, ids):
@@ -190,11 +225,14 @@ def generate_sector(directory, sector):
     tables = generate_day(np.random.default_rng(sector), ids)
     for first_frame in (FIRST_DAY + np.arange(DAY_COUNT)) * DAY_FRAMES:
         (directory / "coverage" / format_date(first_frame)).mkdir(parents=True, exist_ok=True)
-        write_unit(
-            store,
-            Unit(int(first_frame), DAY_FRAMES, sector),
-            {name: shift_table(table, first_frame) for name, table in tables.items()},
-        )
+        day = Unit(int(first_frame), DAY_FRAMES, sector)
+        for name, table in tables.items():
+            # Of a large site, QUERIES read the 15-minute counts of only these days and this sector.
+            is_edge = first_frame // DAY_FRAMES - FIRST_DAY in (0, DAY_COUNT - 1)
+            if name != "counts" or is_edge or sector < MAX_EXPORTED_COUNT // SECTOR_SIZE:
+                store.create_table(
+                    day.get_path(name), shift_table(table, first_frame).cast(SCHEMAS[name])
+                )
 
 
 def time_queries(directory, intersection_count, repeat_count):
@@ -207,7 +245,9 @@ def time_queries(directory, intersection_count, repeat_count):
                 )
             )
     output_path = directory / "output.csv"
-    for name, query in (QUERIES | (EXPORTS if intersection_count <= 1000 else {})).items():
+    for name, query in (
+        QUERIES | (EXPORTS if intersection_count <= MAX_EXPORTED_COUNT else {})
+    ).items():
         times_s = []
         for _ in range(repeat_count):
             output_path.unlink(missing_ok=True)
@@ -240,7 +280,7 @@ def main():
     )
     options = parser.parse_args()
     if options.part == "archiver":
-        time_archiver(*record_outcomes(195))
+        time_readers(record_outcomes(100), follow_s=180)
     else:
         time_queries(options.output, options.intersections, options.repeats)
 

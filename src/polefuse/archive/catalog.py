@@ -32,6 +32,7 @@ from polefuse.archive.periods import convert_frame
 from polefuse.archive.store import MissingFileError, Store
 from polefuse.errors import InputError
 
+Item = TypeVar("Item")
 Value = TypeVar("Value")
 
 _ALL_FRAMES: Final = range(2**62)
@@ -53,6 +54,18 @@ class ArchivedIntersection(NamedTuple):
 def count_cores() -> int:
     """Return the number of cores that this process may use."""
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def map_in_threads(function: Callable[[Item], Value], items: Iterable[Item]) -> Iterator[Value]:
+    """Like map on all cores. Unlike Executor.map, it does not run far ahead of its consumer."""
+    thread_count, futures = count_cores(), deque[Future[Value]]()
+    with ThreadPoolExecutor(thread_count) as threads:
+        for item in items:
+            futures.append(threads.submit(function, item))
+            if len(futures) > thread_count:
+                yield futures.popleft().result()
+        while futures:
+            yield futures.popleft().result()
 
 
 def get_array(table: Any, name: str) -> NDArray[Any]:
@@ -146,14 +159,7 @@ class Catalog:
         groups = defaultdict(list)
         for key in sorted(intersections):
             groups[self.intersections[key].sector].append(key)
-        thread_count, futures = count_cores(), deque[Future[Value]]()
-        with ThreadPoolExecutor(thread_count) as threads:
-            for ids in groups.values():
-                futures.append(threads.submit(self._map_sector, function, ids, period))
-                if len(futures) > thread_count:
-                    yield futures.popleft().result()
-            while futures:
-                yield futures.popleft().result()
+        return map_in_threads(lambda ids: self._map_sector(function, ids, period), groups.values())
 
     def find_extent(self, intersections: Collection[int]) -> range:
         """Return the period from the first archived frame of intersections to the last."""

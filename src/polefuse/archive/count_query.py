@@ -1,6 +1,7 @@
 """Volumes by bin, with an explicit zero wherever the road was observed and empty."""
 
 import functools
+import itertools
 from collections.abc import Collection, Iterator, Sequence
 from datetime import tzinfo
 from typing import Any, Final, NamedTuple
@@ -10,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from polefuse.archive.catalog import Catalog, get_array
+from polefuse.archive.catalog import Catalog, get_array, map_in_threads
 from polefuse.archive.csv_text import format_text, join_lines
 from polefuse.archive.layout import (
     COUNT_KEYS,
@@ -62,8 +63,8 @@ class Volumes(NamedTuple):
 
     intersection: int
     labels: list[tuple[str, ...]]  # [series], the value of each of COUNT_KEYS
-    volumes: NDArray[np.int64]  # [series, bin]
-    share_steps: NDArray[np.int64]  # [series, bin], in units of 1 / _SHARE_STEPS
+    volumes: NDArray[np.int32]  # [series, bin]
+    share_steps: NDArray[np.int16]  # [series, bin], in units of 1 / _SHARE_STEPS
 
 
 def _plan_reads(
@@ -198,8 +199,10 @@ def _count_group(
                 else (ALL_VALUES,) * 3
             )
             sums[key] = np.zeros(len(edges) - 1, np.int64)
-        steps = share_steps[index, [int(key[1] == CROSSWALK_MOVEMENT) for key in sums]]
-        matrix = np.array(list(sums.values()))
+        steps = share_steps[index, [int(key[1] == CROSSWALK_MOVEMENT) for key in sums]].astype(
+            np.int16
+        )
+        matrix = np.array(list(sums.values()), np.int32)
         results.append(
             Volumes(intersection, list(sums), np.where(matrix + steps > 0, matrix, -1), steps)
         )
@@ -214,47 +217,46 @@ def _count_sector(
     return [item for group in groups for item in _count_group(catalog, query, edges, group, units)]
 
 
-@functools.cache
-def _format_shares() -> Any:
-    return pa.array([f",{steps / _SHARE_STEPS:g}" for steps in range(_SHARE_STEPS + 1)])
-
-
-def _format_rows(item: Volumes, name: str, bin_texts: Any) -> Any:
+def _format_rows(item: Volumes, name: str, bin_texts: Any) -> memoryview:
     """Return the CSV lines of item, by bin and then by series."""
-    labels = pa.array(
-        [f",{item.intersection},{','.join(map(format_text, key))}," for key in item.labels]
+    volumes, steps = item.volumes.T, item.share_steps.T
+    is_step_used = np.bincount(steps.ravel()) > 0
+    number_indices: NDArray[np.integer]
+    if volumes.max() < volumes.size:
+        numbers, number_indices = np.arange(-1, volumes.max() + 1), volumes + 1
+    else:
+        numbers, number_indices = np.unique(volumes, return_inverse=True)
+    labels = [f",{item.intersection},{','.join(map(format_text, key))}," for key in item.labels]
+    ends = [
+        f",{step / _SHARE_STEPS:g},{format_text(name)}\n" for step in np.flatnonzero(is_step_used)
+    ]
+    # Each line is four pieces from small tables, so one take writes the whole text.
+    pieces: tuple[tuple[Any, NDArray[np.integer]], ...] = (
+        (bin_texts, np.arange(len(volumes))[:, None]),
+        (pa.array(labels), np.arange(len(labels))),
+        (
+            pa.array(["" if number < 0 else str(number) for number in numbers.tolist()]),
+            number_indices,
+        ),
+        (pa.array(ends), (np.cumsum(is_step_used, dtype=np.int32) - 1)[steps]),
     )
-    bins, series = np.indices(item.volumes.T.shape, np.int32).reshape(2, -1)
-    volumes = item.volumes.T.ravel()
-    lines = pc.binary_join_element_wise(
-        bin_texts.take(bins),
-        labels.take(series),
-        pa.array(volumes, mask=volumes < 0).cast(pa.string()),
-        _format_shares().take(item.share_steps.T.ravel()),
-        f",{format_text(name)}\n",
-        "",
-        null_handling="replace",
-    )
-    return join_lines(lines)
+    indices, start = np.empty((*volumes.shape, len(pieces)), np.int32), 0
+    for column, (texts, text_indices) in enumerate(pieces):
+        indices[..., column], start = start + text_indices, start + len(texts)
+    table = pa.concat_arrays([texts for texts, _ in pieces])
+    return join_lines(pc.take(table, indices.ravel(), boundscheck=False))
 
 
 def iterate_count_csv(catalog: Catalog, query: CountQuery) -> Iterator[Any]:
     """Yield the parts of a CSV file with COUNT_COLUMNS, as bytes-like objects."""
     edges = divide_period(query.period, query.bin_size, query.zone)
-    bin_texts = pa.array(
-        [
-            convert_frame(frame, query.zone).isoformat(timespec="seconds")
-            for frame in edges[:-1].tolist()
-        ]
-    )
+    times = (convert_frame(frame, query.zone) for frame in edges[:-1].tolist())
+    bin_texts = pa.array([time.isoformat(timespec="seconds") for time in times])
+    count_sector = functools.partial(_count_sector, catalog, query, edges)
+    sectors = catalog.map_sectors(count_sector, query.intersections, query.period)
 
-    def format_sector(ids: list[int], units: list[Unit]) -> list[Any]:
-        items = _count_sector(catalog, query, edges, ids, units)
-        return [
-            _format_rows(item, catalog.intersections[item.intersection].name, bin_texts)
-            for item in items
-        ]
+    def format_item(item: Volumes) -> memoryview:
+        return _format_rows(item, catalog.intersections[item.intersection].name, bin_texts)
 
     yield ",".join(COUNT_COLUMNS).encode() + b"\n"
-    for parts in catalog.map_sectors(format_sector, query.intersections, query.period):
-        yield from parts
+    yield from map_in_threads(format_item, itertools.chain.from_iterable(sectors))

@@ -42,7 +42,9 @@ def _build_lists(counts: Array, values: Any, is_null: Array | None = None) -> An
 
 def _build_tuples(columns: list[Array]) -> Any:
     values = np.column_stack(columns).ravel()
-    return pa.ListArray.from_arrays(np.arange(0, len(values) + 1, len(columns), np.int32), values)
+    return pa.ListArray.from_arrays(
+        np.arange(0, len(values) + 1, len(columns), dtype=np.int32), values
+    )
 
 
 def _build_structs(columns: Mapping[str, Any], is_null: Array | None = None) -> Any:

@@ -54,7 +54,7 @@ def _name_turn(passage: Any) -> str:
 def _find_leg_direction(entry_rad: float, entries_rad: NDArray[np.float64]) -> float:
     """Return the median of entries_rad near entry_rad, so that a diagonal leg gets one name."""
     offsets_rad = (entries_rad - entry_rad + math.pi) % math.tau - math.pi
-    return entry_rad + statistics.median(offsets_rad[abs(offsets_rad) < _LEG_SPREAD_RAD].tolist())
+    return entry_rad + float(statistics.median(offsets_rad[abs(offsets_rad) < _LEG_SPREAD_RAD]))
 
 
 def _name_leg(passage: Any, plan: IntersectionMap, entries_rad: NDArray[np.float64]) -> str:
