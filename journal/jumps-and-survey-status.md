@@ -79,6 +79,7 @@ newest plan. A file of its own would have needed another writer, and its own bac
 | Wrong survey | 38.9 | 33.9 | 19.1 | 17.6 |
 
 One turn of 5° at a lone pole with seven objects is still missed, and is 2.7 of the 5.7. These scenes ran before the limit of 30% was added.
+On 30 new scenes of each group from seed 3000, the final code has errors of 3.7, 4.2 and 24.9. Only the knocked ones were also run before: 7.4.
 
 | Field world, seed 2000 (`benchmarks.pole_calibration`, 20 s, 0.25 Mbit/s) | Accuracy | Median seconds until reported |
 |---|---|---|
@@ -96,5 +97,7 @@ None of 300 healthy poles was reported in 60 s, on three new seeds.
   Replacing the search by one statistic per pole was not tried.
 - With two of four poles 300 ms late at 0.25 Mbit/s, a healthy pole was excluded for 2 s. It had been verified against a late pole,
   and seems to have followed that pole's proposal.
+- In 2 of those 90 new scenes, both with three masked poles of which one was faulty, a correct pole was excluded. Seed 3135 did that before too.
+  Seed 3099 did not, and its error rose from 19 to 34. The cause was not examined.
 - Four deadlines are still longer than in 0.3.0: [Replaced tests](replaced-tests.md) lists the originals. They are a late pole beside a parallel street
   (49 s for 45), a shift and turn at a small budget (15 for 10), pedestrians alone (120 for 30), and results beside a wrong survey (10 for 3).
