@@ -39,6 +39,8 @@ from polefuse.studies.trajectories import build_trajectories
 SIDES = ("east", "north", "west", "south")
 # Passages near the ends of a run lack part of their truth.
 START_MARGIN_FRAMES, END_MARGIN_FRAMES = 100, 200
+# A pedestrian who turns back within this distance of the road's middle has not crossed.
+HALF_ROAD_M = 2.5
 MATCH_FRAMES, MATCH_DISTANCE_M = 10, 2.0
 
 
@@ -66,11 +68,12 @@ def count_true_passages(objects, frames):
         )
         if class_name == "pedestrian":
             for side, axis in zip(SIDES, (1, 1j, -1, -1j), strict=True):
-                along, across = (points / axis).real[1:], (points / axis).imag
-                for index in np.flatnonzero(np.diff(across > 0) & (along > 4) & (along < 22)):
-                    counts[key, side, "crosswalk", class_name] += (
-                        objects["frame"][rows[index]] in frames
-                    )
+                along, across = (points / axis).real, (points / axis).imag
+                clear = np.flatnonzero(abs(across) > HALF_ROAD_M)
+                for stop in clear[1:][np.diff(across[clear] > 0)]:
+                    index = np.flatnonzero(np.diff(across[: stop + 1] > 0))[-1]
+                    if 4 < along[index] < 20 and int(objects["frame"][rows[index]]) in frames:
+                        counts[key, side, "crosswalk", class_name] += 1
         elif radii.min() < min(20, radii[0] - 1, radii[-1] - 1) and radii[-1] > 20:
             moving = velocities[(abs(velocities) > 0.5) & (radii < 30)]
             turn_deg = np.degrees(np.angle(moving[-1] / moving[0]))

@@ -38,6 +38,7 @@ from polefuse.archive.layout import (
     get_intersections_path,
 )
 from polefuse.archive.store import Store
+from polefuse.archive.writer import compile_archive_kernels
 from polefuse.results.batches import decode_batch
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
@@ -83,7 +84,7 @@ def record_outcomes(duration_s):
 
 def measure_command(arguments, wait_for_end):
     """Return the CPU time and the peak memory in MB of a command, until wait_for_end returns."""
-    command = [sys.executable, "-m", "polefuse", *map(str, arguments)]
+    command, memory_mb = [sys.executable, "-m", "polefuse", *map(str, arguments)], None
     with subprocess.Popen(
         command,
         env=os.environ | {"POLEFUSE_TOKEN": TOKEN},
@@ -92,9 +93,12 @@ def measure_command(arguments, wait_for_end):
     ) as process:
         if wait_for_end:
             wait_for_end(process)
+            # ru_maxrss would include this process's memory at the fork.
+            status = Path(f"/proc/{process.pid}/status").read_text()
+            memory_mb = int(status.partition("VmHWM:")[2].split()[0]) / 1024
             process.terminate()
         _, _, usage = os.wait4(process.pid, 0)
-    return usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024
+    return usage.ru_utime + usage.ru_stime, memory_mb
 
 
 def time_readers(stored, follow_s):
@@ -103,6 +107,7 @@ def time_readers(stored, follow_s):
     frames, sector_count = range(first_frame, first_frame + 6000), 8
     outcomes = list(zip(range(first_frame, first_frame + 60_000), cycle(stored)))
     result_count = len(frames) * sector_count * SECTOR_SIZE
+    compile_archive_kernels()
     start_s = time.process_time()
     for start in range(0, len(frames), 600):
         decode_batch(outcomes[start : start + 600])

@@ -35,4 +35,5 @@ they give 93.9% precision at 87.3% recall (82.7% lasting). Trees gained nothing,
 episode at all.
 
 The first version ranked a phantom worst: two oncoming vehicles whose boxes grazed, with a time to collision of 0. The least time is now taken only
-over frames that carry at least 40% of the episode's highest weight. Its error is within 0.2 s for 80% of the conflicts.
+over frames that carry at least 70% of the episode's highest weight. With 40%, pedestrians' times were 0.06 s too low on average; with
+80%, 0.005 s. Averaging over thresholds, or weighting by the live score alone, left the standard deviation at 0.21 s or above.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import random
 import shutil
@@ -11,6 +12,7 @@ import urllib.request
 from functools import partial
 
 import pytest
+from msgspec.structs import astuple
 from pyarrow import fs
 
 from polefuse.archive.layout import Unit
@@ -174,16 +176,16 @@ def test_s3_archive_survives_kills_and_a_paused_store(site, tmp_path, monkeypatc
 
 
 @pytest.mark.processes
-def test_real_nodes_report_the_gap_before_their_start(tmp_path):
-    with Cluster(tmp_path, 1, 1) as cluster:
-        frames = range(
-            cluster.site.first_frame - 50, min(cluster.receive_results(cluster.get_urls()[0], 0, 5))
-        )
-        gap, *events = wait_for_value(
-            lambda: asyncio.run(read_history(cluster.get_urls(), cluster.token, frames)), 20
-        )
-    assert gap == HistoryGap("before_start", frames.start, gap.stop_frame)
-    assert [frame for frame, _ in events] == list(range(gap.stop_frame, frames.stop))
+def test_real_nodes_report_the_gaps_before_their_start_and_of_expired_frames(tmp_path):
+    with Cluster(tmp_path, 1, 1, retention_days=3 / 86400) as cluster:
+        urls = cluster.get_urls()
+        frames = range(cluster.site.first_frame - 50, max(cluster.receive_results(urls[0], 0, 50)))
+        events = wait_for_value(lambda: asyncio.run(read_history(urls, cluster.token, frames)), 20)
+    gaps = [event for event in events if isinstance(event, HistoryGap)]
+    assert (gaps[0].reason, gaps[-1].reason) == ("before_start", "expired")
+    covered = [range(*astuple(item)[1:]) if item in gaps else [item[0]] for item in events]
+    assert list(itertools.chain(*covered)) == list(frames)
+    assert len(events) - len(gaps) > 10
 
 
 @pytest.mark.processes

@@ -3,12 +3,14 @@
 import shutil
 from collections import Counter
 from datetime import UTC, datetime
+from importlib.resources import files
 from zoneinfo import ZoneInfo
 
 import msgspec
 import pytest
 
-from polefuse.archive.periods import BinSize, divide_period, parse_time
+from polefuse.archive.csv_text import format_text
+from polefuse.archive.periods import BinSize, divide_period, load_time_zone, parse_time
 from polefuse.errors import InputError
 from tests.support.archive.scenes import LEFT, MIDNIGHT, NORTH_CROSSING, SECTOR, Archive, Scene
 from tests.support.commands import run_command
@@ -184,3 +186,15 @@ def test_days_and_hours_follow_daylight_saving():
         parse_time("2026-03-08T02:30", LOS_ANGELES)
     with pytest.raises(InputError, match=r"occurs twice .* 2026-11-01T01:30:00-07:00 or .*-08:00"):
         parse_time("2026-11-01 01:30", LOS_ANGELES)
+
+
+def test_host_time_zone_is_a_name_or_a_file(monkeypatch):
+    for value in ("America/Los_Angeles", f":{files('tzdata')}/zoneinfo/America/Los_Angeles"):
+        monkeypatch.setenv("TZ", value)
+        assert parse_time("2024-10-03T17:00", load_time_zone(None)) == MIDNIGHT
+
+
+def test_names_stay_text_in_a_spreadsheet():
+    names = ["5th & Main", "007", "3/4", " @x", "-A, B", 'Say "a"']
+    expected = ["5th & Main", "'007", "'3/4", "' @x", '"\'-A, B"', '"Say ""a"""']
+    assert list(map(format_text, names)) == expected

@@ -1,15 +1,17 @@
 """The text of CSV files."""
 
+import re
 from typing import Any, Final
 
 import numpy as np
 
-_FORMULA_PREFIXES: Final = ("=", "+", "-", "@")
+# What a spreadsheet would run as a formula, or convert to a number or a date.
+_NOT_TEXT: Final = re.compile(r"\s*(?:[-=+@].*|\d[-\d\s+.,:/%eE]*)", re.DOTALL)
 
 
 def format_text(text: str) -> str:
-    """Return text as a field. An apostrophe precedes what a spreadsheet would run as a formula."""
-    if text.lstrip().startswith(_FORMULA_PREFIXES):
+    """Return text as a field. An apostrophe precedes what a spreadsheet would not keep as text."""
+    if _NOT_TEXT.fullmatch(text):
         text = f"'{text}"
     return '"{}"'.format(text.replace('"', '""')) if set(text) & set(',;"\t\r\n') else text
 

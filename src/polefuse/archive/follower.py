@@ -37,8 +37,9 @@ Value = TypeVar("Value")
 _TOPOLOGY_INTERVAL_S, _MAP_INTERVAL_S = 20.0, 600.0
 _MIN_RETRY_INTERVAL_S, _MAX_RETRY_INTERVAL_S = 0.25, 5.0
 _POLL_INTERVAL_S: Final = 0.25
-# Each bounds the memory: a sector's minute takes 7 MB as read, and 60 MB while it is analysed.
-_MAX_READER_COUNT, _THREAD_COUNT = 4, 2
+# This bounds the memory, as does the single thread: a sector's minute takes 8 MB as read, and
+# 150 MB while it is analysed.
+_MAX_READER_COUNT: Final = 3
 _REFUSED_STATUSES: Final = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
 _ERROR_CAUSES: Final = ("site", "store")
 
@@ -67,7 +68,7 @@ class SiteFollower(Collector):
         self._error_counts = Counter(dict.fromkeys(_ERROR_CAUSES, 0))
         self._failures: dict[int | None, str] = {}  # by sector, the cause that was logged last
         self._readers = asyncio.Semaphore(_MAX_READER_COUNT)
-        self._threads = ThreadPoolExecutor(_THREAD_COUNT)
+        self._threads = ThreadPoolExecutor(1)
         self._start_s = time.time()
         self._features: MapFeatures = {}
         self._map_key: tuple[int, float] | None = None

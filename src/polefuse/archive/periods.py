@@ -1,5 +1,6 @@
 """Local times and the periods that they delimit, as frames."""
 
+import contextlib
 import os
 import re
 from datetime import UTC, date, datetime, timedelta, tzinfo
@@ -19,7 +20,7 @@ _EPOCH: Final = datetime(1970, 1, 1, tzinfo=UTC)
 _FRAME_PERIOD: Final = timedelta(milliseconds=FRAME_MS)
 _DAY_OFFSETS: Final = {"today": 0, "yesterday": -1}
 _YEARS: Final = range(1971, 2200)
-_LOCAL_ZONE_PATH: Final = Path("/etc/localtime")
+_LOCAL_ZONE_PATH: Final = "/etc/localtime"
 
 
 class BinSize(StrEnum):
@@ -31,13 +32,13 @@ class BinSize(StrEnum):
 
 def load_time_zone(name: str | None) -> tzinfo:
     """Return the IANA time zone name, or else this host's."""
+    host_name = os.environ.get("TZ", "").removeprefix(":") or _LOCAL_ZONE_PATH
     try:
-        if name := name or os.environ.get("TZ", "").removeprefix(":"):
-            return ZoneInfo(name)
-        if not _LOCAL_ZONE_PATH.exists():
-            return UTC
-        with _LOCAL_ZONE_PATH.open("rb") as file:
-            return ZoneInfo.from_file(file)
+        if name or not host_name.startswith("/"):
+            return ZoneInfo(name := name or host_name)
+        with contextlib.suppress(FileNotFoundError), Path(host_name).open("rb") as file:
+            return ZoneInfo.from_file(file, "this host's time zone")
+        return UTC
     except (ZoneInfoNotFoundError, ValueError, OSError):
         raise InputError(
             f"unknown time zone {name!r:.60}; expected one such as America/Los_Angeles"

@@ -41,6 +41,7 @@ from polefuse.archive.tables import (
 from polefuse.client.connection import HistoryGap
 from polefuse.config.topology import SectorTopology
 from polefuse.constants import FRAMES_PER_SECOND
+from polefuse.errors import InputError
 from polefuse.maps.documents import Feature
 from polefuse.maps.geometry import build_intersection_map
 from polefuse.results.batches import concatenate_batches, decode_batch, drop_early_frames
@@ -166,7 +167,10 @@ class SectorWriter:
         outcomes = [event for event in events if not isinstance(event, HistoryGap)]
         gaps = [event for event in [*self._gaps, *events] if isinstance(event, HistoryGap)]
         batch = drop_early_frames(self._batch, first_frame)
-        batch = concatenate_batches([batch, decode_batch(outcomes, has_tokens=False)])
+        try:
+            batch = concatenate_batches([batch, decode_batch(outcomes, has_tokens=False)])
+        except ValueError as error:
+            raise InputError(f"sector {self.sector.id}: {error}; are its nodes newer?") from None
         unit = Unit(self.next_frame, MINUTE_FRAMES, self.sector.id)
         quarter = unit.get_parent(QUARTER_FRAMES)
         if quarter.first_frame == unit.first_frame and any(

@@ -46,6 +46,8 @@ _MAX_CLOSING_M_PER_FRAME: Final = 4.0
 _SCAN_STEP_FRAMES: Final = 3
 _MIN_SMOOTHED_FRAMES: Final = 0.5
 _SUSTAINED_FRAMES: Final = 5
+# The least time to collision is that of the frames with this share of the highest weight.
+_MIN_WEIGHT_SHARE: Final = 0.7
 # An episode ends with a pause of this length, and is judged by its first frames.
 _MAX_PAUSE_FRAMES, _JUDGED_FRAMES = 10, 30
 _LEAD_FRAMES: Final = 5  # judged too, since the live scores may rise earlier
@@ -146,7 +148,7 @@ def _summarize_series(series: Rows, first_frame: int, episode: Any) -> None:
     episode["min_time_to_collision_s"] = math.inf
     for index, item in enumerate(series):
         if (
-            item["weight"] >= 0.4 * max_weight
+            item["weight"] >= _MIN_WEIGHT_SHARE * max_weight
             and item["time_s"] < episode["min_time_to_collision_s"]
         ):
             episode["min_time_to_collision_s"], episode["frame"] = (

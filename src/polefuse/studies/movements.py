@@ -24,8 +24,8 @@ NO_MAP: Final = IntersectionMap()
 _SIDE_NAMES: Final = ("east", "north", "west", "south")
 _MAX_THROUGH_RAD, _MIN_U_TURN_RAD = math.radians(45), math.radians(150)
 _MAX_APPROACH_SKEW_RAD, _LEG_SPREAD_RAD = math.radians(30), math.radians(20)
-# Without a map, a crosswalk may lie anywhere from 4 to 22 m along each leg.
-_CROSSWALK_DISTANCE_M, _CROSSWALK_HALF_WIDTH_M = 13.0, 9.0
+# Without a map, a crosswalk may lie anywhere from 4 to 20 m along each leg.
+_CROSSWALK_DISTANCE_M, _CROSSWALK_HALF_WIDTH_M = 12.0, 8.0
 _CROSSWALK_MARGIN_M: Final = 2.0
 
 
