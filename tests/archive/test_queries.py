@@ -100,6 +100,13 @@ def test_intersection_without_any_count_still_has_rows(archive):
     ]
 
 
+def test_selected_movement_that_never_occurred_is_zero(archive):
+    rows = archive.run_query(
+        "counts", "--intersection=id:1", "--movement=right,u_turn", "--bin=total"
+    )
+    assert [(row["movement"], row["volume"]) for row in rows] == [("right", "0"), ("u_turn", "0")]
+
+
 def test_conflicts_are_listed_worst_first_in_local_time(archive):
     rows = archive.run_query("conflicts", "--time-zone=America/Los_Angeles")
     assert [round(float(row["max_speed_m_s"])) for row in rows] == [9, 8, 7, 6]

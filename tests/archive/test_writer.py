@@ -8,19 +8,23 @@ from pathlib import Path
 
 import duckdb
 import pytest
+from msgspec.structs import replace
 
 from polefuse.archive.layout import DAY_FRAMES, QUARTER_FRAMES, create_archive
 from polefuse.archive.store import Store, StoreError
 from polefuse.client.connection import HistoryGap
 from polefuse.errors import InputError
+from polefuse.results.rows import decode_rows, encode_rows
 from tests.support.archive.scenes import (
     MIDNIGHT,
+    SECTOR,
     THROUGH,
     Archive,
     Scene,
     build_busy_scene,
     read_files,
 )
+from tests.support.sites import build_intersection
 
 # It includes the end of a quarter hour and of a day.
 PERIOD = range(MIDNIGHT - 1200, MIDNIGHT + 600)
@@ -206,3 +210,41 @@ def test_writer_waits_while_its_volume_is_not_mounted(tmp_path):
     shutil.rmtree(tmp_path / "a")
     with pytest.raises(StoreError, match="has disappeared"):
         writer.get_missing_frames()
+
+
+def test_intersection_that_was_removed_before_the_archiver_saw_it_is_queried(tmp_path, read_events):
+    archive = Archive(str(tmp_path))
+    archive.write_period(
+        read_events, PERIOD, sector=replace(SECTOR, intersections=SECTOR.intersections[:1])
+    )
+    assert {row["intersection_name"] for row in archive.run_query("conflicts")} == {
+        "Intersection 1"
+    }
+
+
+def test_worst_conflicts_of_several_sectors_are_the_first_of_all(tmp_path):
+    archive = Archive(str(tmp_path))
+    for sector in range(6):
+        scene = Scene()
+        for index in range(3):
+            scene.add_step_out(MIDNIGHT + 600 * index, 5 + (5 * sector + 7 * index) % 11 / 2)
+        ids = [2 * sector, 2 * sector + 1]
+
+        def read_events(frames, scene=scene, ids=ids):
+            decoded = [
+                (frame, decode_rows(packed)) for frame, packed in scene.list_outcomes(frames)
+            ]
+            for _, rows in decoded:
+                rows.results["intersection"] = ids
+            return [(frame, encode_rows(rows)) for frame, rows in decoded]
+
+        items = tuple(map(build_intersection, ids))
+        archive.write_period(
+            read_events,
+            range(MIDNIGHT, MIDNIGHT + 1800),
+            sector=replace(SECTOR, id=sector, intersections=items),
+        )
+    rows = archive.run_query("conflicts")
+    assert len(rows) == 18
+    for limit in (1, 4, 30):
+        assert archive.run_query("conflicts", f"--limit={limit}") == rows[:limit]

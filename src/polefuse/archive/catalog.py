@@ -12,6 +12,7 @@ from typing import Any, Final, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from polefuse.archive.layout import (
@@ -20,7 +21,6 @@ from polefuse.archive.layout import (
     QUARTER_FRAMES,
     SCHEMAS,
     Unit,
-    get_intersections_path,
     list_dates,
     list_days,
     list_intersection_files,
@@ -76,6 +76,12 @@ def get_array(table: Any, name: str) -> NDArray[Any]:
     return np.asarray(column)
 
 
+def find_intersection_indices(table: Any, ids: Sequence[int]) -> NDArray[np.int32]:
+    """Return the index in ids of each row's intersection, or -1."""
+    indices = pc.index_in(table["intersection"], pa.array(ids, pa.int32()))
+    return np.asarray(indices.fill_null(-1), np.int32)
+
+
 class Catalog:
     """An archive as of the time of construction, or later. intersections is by ID."""
 
@@ -83,8 +89,8 @@ class Catalog:
         self.store, self.manifest = store, read_manifest(store)
         self.intersections: dict[int, ArchivedIntersection] = {}
         names = ["intersection", *ArchivedIntersection._fields[2:]]
-        for sector, revision in list_intersection_files(store):
-            table = store.read_table(get_intersections_path(sector, revision), names)
+        for sector, path in list_intersection_files(store):
+            table = store.read_table(path, names)
             for key, *values in zip(*table.to_pydict().values(), strict=True):
                 self.intersections[key] = ArchivedIntersection(key, sector, *values)
         self._get_day_sectors = functools.cache(self._list_day_sectors)
@@ -254,10 +260,8 @@ class Catalog:
             "coverage", units, ["intersection", "start_time", "stop_time", *flag_names]
         )
         keys, starts, stops = (get_array(table, name) for name in table.column_names[:3])
-        flags, counts = (
-            [get_array(table, name) for name in flag_names],
-            np.zeros((len(ids), 2, len(edges) - 1), np.int64),
-        )
+        flags = [get_array(table, name) for name in flag_names]
+        counts = np.zeros((len(ids), len(flags), len(edges) - 1), np.int64)
         for (row, key), kind in itertools.product(enumerate(ids), range(len(flags))):
             if len(rows := np.flatnonzero((keys == key) & flags[kind])):
                 totals = np.append(0, np.cumsum(stops[rows] - starts[rows]))

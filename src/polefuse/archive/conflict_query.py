@@ -2,6 +2,7 @@
 
 import functools
 import tempfile
+import threading
 from collections.abc import Collection, Iterator, Sequence
 from datetime import tzinfo
 from enum import StrEnum
@@ -11,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from polefuse.archive.catalog import Catalog, count_cores, get_array
+from polefuse.archive.catalog import Catalog, count_cores, find_intersection_indices, get_array
 from polefuse.archive.csv_text import format_text, join_lines
 from polefuse.archive.layout import CONFLICT_MEASURES, QUARTER_FRAMES, SCHEMAS, Unit
 from polefuse.archive.periods import convert_frame
@@ -76,17 +77,13 @@ def _read_conflicts(
     is_inside = all(
         unit.first_frame in query.period and unit.stop_frame <= query.period.stop for unit in units
     )
-    filtered = [
-        "intersection",
-        "severity",
-        *["frame"] * (not is_inside),
-        *["kind"] * bool(query.kinds),
-    ]
+    filtered = ["intersection", "severity"]
+    filtered += ["frame"] * (not is_inside) + ["kind"] * bool(query.kinds)
     columns = list(dict.fromkeys([*columns, *filtered]))
     table = catalog.read_units(
         "conflicts", units, columns, [name for name in _TEXT_COLUMNS if name in columns]
     )
-    is_kept = np.isin(get_array(table, "intersection"), ids)
+    is_kept = find_intersection_indices(table, ids) >= 0
     is_kept &= get_array(table, "severity") >= np.float32(query.min_severity)
     if not is_inside:
         frames = get_array(table, "frame")
@@ -100,10 +97,7 @@ def _rank_sector(
     catalog: Catalog, query: ConflictQuery, ids: list[int], units: list[Unit]
 ) -> list[IntersectionRank]:
     table = _read_conflicts(catalog, query, (), ids, units)
-    rows, severities = (
-        np.searchsorted(ids, get_array(table, "intersection")),
-        np.zeros(len(ids), np.float32),
-    )
+    rows, severities = find_intersection_indices(table, ids), np.zeros(len(ids), np.float32)
     np.maximum.at(severities, rows, get_array(table, "severity"))
     frame_counts = catalog.count_observed_frames(
         ids, units, np.array([query.period.start, query.period.stop])
@@ -158,23 +152,32 @@ def iterate_ranking_csv(catalog: Catalog, query: ConflictQuery, key: RankingKey)
         yield ",".join(fields).encode() + b"\n"
 
 
-def _read_worst_conflicts(
-    catalog: Catalog, query: ConflictQuery, ids: list[int], units: list[Unit]
-) -> Any:
-    """Return a sector's conflicts. With a limit, those that cannot be within it may be omitted."""
-    if query.limit is not None:
-        # Most files have none of the worst, and this finds that from two or three columns.
-        tables = [_read_conflicts(catalog, query, (), ids, [unit]) for unit in units]
-        severities = [get_array(table, "severity") for table in tables]
-        if sum(map(len, severities)) > query.limit:
-            min_severity = np.partition(np.concatenate(severities), -query.limit)[-query.limit]
-            query = query._replace(min_severity=float(min_severity))
-            units = [
-                unit
-                for unit, values in zip(units, severities, strict=True)
-                if (values >= min_severity).any()
+class _WorstConflictReader:
+    """Reads the conflicts of sectors, but with a limit not those that cannot be within it."""
+
+    def __init__(self, catalog: Catalog, query: ConflictQuery) -> None:
+        self._catalog, self._query, self._lock = catalog, query, threading.Lock()
+        self._severities = np.zeros(0, np.float32)  # the highest so far, up to the limit
+
+    def read_sector(self, ids: list[int], units: list[Unit]) -> Any:
+        query, names = self._query, SCHEMAS["conflicts"].names
+        if query.limit is None:
+            return _read_conflicts(self._catalog, query, names, ids, units)
+        # Most files have none of the worst, and one column shows that.
+        if len(self._severities) == query.limit:
+            query = query._replace(min_severity=float(self._severities.min()))
+            units = [unit for unit in units if self._has_candidate(unit, query.min_severity)]
+        table = _read_conflicts(self._catalog, query, names, ids, units)
+        severities = get_array(table, "severity")
+        with self._lock:
+            self._severities = np.sort(np.append(self._severities, severities))[
+                -(query.limit or 0) :
             ]
-    return _read_conflicts(catalog, query, SCHEMAS["conflicts"].names, ids, units)
+            return table.filter(severities >= self._severities[0]) if len(table) else table
+
+    def _has_candidate(self, unit: Unit, min_severity: float) -> bool:
+        table = self._catalog.store.read_table(unit.get_path("conflicts"), ["severity"])
+        return bool((get_array(table, "severity") >= min_severity).any())
 
 
 def _tabulate_offsets(query: ConflictQuery) -> Any:
@@ -207,7 +210,7 @@ def iterate_conflict_csv(catalog: Catalog, query: ConflictQuery) -> Iterator[Any
         **{name: f"coalesce({name}::DECIMAL(9, 2)::VARCHAR, '')" for name in CONFLICT_MEASURES},
     }
     line = ", ".join(expressions.get(name, name) for name in CONFLICT_COLUMNS)
-    read_sector = functools.partial(_read_worst_conflicts, catalog, query)
+    read_sector = _WorstConflictReader(catalog, query).read_sector
     # DuckDB spills a sort that exceeds its memory to the directory.
     with (
         tempfile.TemporaryDirectory() as directory,
@@ -224,7 +227,8 @@ def iterate_conflict_csv(catalog: Catalog, query: ConflictQuery) -> Iterator[Any
         database.register("offsets", _tabulate_offsets(query))
         database.from_arrow(SCHEMAS["conflicts"].empty_table()).create("conflicts")
         for table in catalog.map_sectors(read_sector, query.intersections, query.period):
-            database.from_arrow(table).insert_into("conflicts")
+            if len(table):
+                database.from_arrow(table).insert_into("conflicts")
         lines = database.sql(
             f"SELECT concat_ws(',', {line}) || chr(10) FROM conflicts "
             f"JOIN sites USING (intersection) JOIN offsets ON quarter = frame // {QUARTER_FRAMES} "

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from polefuse.archive.catalog import Catalog, get_array, map_in_threads
+from polefuse.archive.catalog import Catalog, find_intersection_indices, get_array, map_in_threads
 from polefuse.archive.csv_text import format_text, join_lines
 from polefuse.archive.layout import (
     COUNT_KEYS,
@@ -34,6 +34,7 @@ COUNT_COLUMNS: Final = (
     "observed_share",
     "intersection_name",
 )
+Labels = tuple[str, str, str]  # the value of each of COUNT_KEYS
 ALL_VALUES: Final = "all"
 _SHARE_STEPS: Final = 10_000
 _FIXED_LABELS: Final = {
@@ -62,7 +63,7 @@ class Volumes(NamedTuple):
     """One intersection's series. A volume is -1 if nothing was counted and nothing observed."""
 
     intersection: int
-    labels: list[tuple[str, ...]]  # [series], the value of each of COUNT_KEYS
+    labels: list[Labels]  # [series]
     volumes: NDArray[np.int32]  # [series, bin]
     share_steps: NDArray[np.int16]  # [series, bin], in units of 1 / _SHARE_STEPS
 
@@ -100,9 +101,8 @@ def _encode_labels(column: Any, labels: list[str]) -> NDArray[np.int64]:
     for chunk in column.chunks:
         values = chunk.dictionary.to_pylist()
         labels += sorted(set(values).difference(labels))
-        parts.append(
-            np.array(list(map(labels.index, values)), np.int64).take(np.asarray(chunk.indices))
-        )
+        codes = np.array(list(map(labels.index, values)), np.int64)
+        parts.append(codes.take(np.asarray(chunk.indices)))
     return np.concatenate(parts)
 
 
@@ -111,31 +111,21 @@ def _read_volumes(
 ) -> tuple[list[list[str]], NDArray[np.int64], NDArray[np.int64]]:
     """Return each key's labels, each series' intersection index and labels, and its volumes."""
     labels = [list(_FIXED_LABELS[key]) for key in COUNT_KEYS]
-    period, bin_count, parts = query.period, len(edges) - 1, []
+    period, bin_count, parts = query.period, len(edges) - 1, list[tuple[Any, Any, Any]]()
     for name, items in _plan_reads(catalog, units, period, edges).items():
-        columns = [
-            _TIME_COLUMNS[name],
-            "intersection",
-            *COUNT_KEYS,
-            *["volume"] * (name != "passages"),
-        ]
+        columns = [_TIME_COLUMNS[name], "intersection", *COUNT_KEYS]
+        columns += [] if name == "passages" else ["volume"]
         table = catalog.read_units(name, items, columns, COUNT_KEYS)
-        frames, keys = get_array(table, columns[0]), get_array(table, "intersection")
+        frames, rows = get_array(table, columns[0]), find_intersection_indices(table, ids)
         last_start = period.stop - (1 if name == "passages" else QUARTER_FRAMES)
-        is_kept = (frames >= period.start) & (frames <= last_start) & np.isin(keys, ids)
+        is_kept = (frames >= period.start) & (frames <= last_start) & (rows >= 0)
         if not is_kept.all():
-            table, frames, keys = table.filter(is_kept), frames[is_kept], keys[is_kept]
+            table, frames, rows = table.filter(is_kept), frames[is_kept], rows[is_kept]
         codes = [
             _encode_labels(table[key], item) for key, item in zip(COUNT_KEYS, labels, strict=True)
         ]
         weights = None if name == "passages" else get_array(table, "volume")
-        parts.append(
-            (
-                (np.searchsorted(ids, keys), *codes),
-                np.searchsorted(edges, frames, "right") - 1,
-                weights,
-            )
-        )
+        parts.append(((rows, *codes), np.searchsorted(edges, frames, "right") - 1, weights))
     shape = (len(ids), *map(len, labels))
     cells = [np.ravel_multi_index(codes, shape) for codes, _, _ in parts]
     is_used = np.zeros(np.prod(shape), np.bool_)
@@ -153,11 +143,29 @@ def _read_volumes(
     )
 
 
-def _is_selected(query: CountQuery, movement: str, class_name: str) -> bool:
-    return all(
-        value in values or not values
-        for value, values in ((movement, query.movements), (class_name, query.classes))
+def _get_series_key(query: CountQuery, leg: str, movement: str, class_name: str) -> Labels | None:
+    """Return the labels of the output rows to which these add, or None if query omits them."""
+    for value, values in ((movement, query.movements), (class_name, query.classes)):
+        if values and value not in values:
+            return None
+    is_crossing = movement == CROSSWALK_MOVEMENT  # Pedestrians are never added to vehicles.
+    return (
+        leg if "leg" in query.keys else ALL_VALUES,
+        movement if "movement" in query.keys or is_crossing else ALL_VALUES,
+        class_name if "class" in query.keys or is_crossing else ALL_VALUES,
     )
+
+
+def _list_default_keys(query: CountQuery) -> list[Labels]:
+    """Return the series of an intersection at which nothing that query selects was counted."""
+    keys, pedestrian = [], CLASS_NAMES[PEDESTRIAN]
+    for movement, name in itertools.product(
+        query.movements or [ALL_VALUES], query.classes or [ALL_VALUES]
+    ):
+        if movement == CROSSWALK_MOVEMENT or name == pedestrian:
+            movement, name = CROSSWALK_MOVEMENT, pedestrian
+        keys.append(_get_series_key(query, ALL_VALUES, movement, name))
+    return list(filter(None, keys))
 
 
 def _count_group(
@@ -168,44 +176,21 @@ def _count_group(
     observed_counts = catalog.count_observed_frames(ids, units, inner_edges)
     # A share is 0 or 1 only if it is exactly that.
     share_steps = np.maximum(observed_counts * _SHARE_STEPS // np.diff(edges), observed_counts > 0)
-    pedestrian = CLASS_NAMES[PEDESTRIAN]
-    has_only_pedestrians = not any(
-        _is_selected(query, movement, name)
-        for movement in MOVEMENT_NAMES
-        if movement != CROSSWALK_MOVEMENT
-        for name in CLASS_NAMES
-        if name != pedestrian
-    )
+    get_key = functools.cache(functools.partial(_get_series_key, query))
+    groups: list[dict[Labels, NDArray[np.int64]]] = [{} for _ in ids]
+    for (index, leg, movement, class_index), values in zip(series.tolist(), volumes, strict=True):
+        if key := get_key(labels[0][leg], labels[1][movement], labels[2][class_index]):
+            groups[index][key] = groups[index][key] + values if key in groups[index] else values
     results = []
-    for index, intersection in enumerate(ids):
-        sums: dict[tuple[str, ...], NDArray[np.int64]] = {}
-        for row in np.flatnonzero(series[:, 0] == index):
-            leg, movement, class_name = (
-                item[code] for item, code in zip(labels, series[row, 1:], strict=True)
+    for intersection, sums, steps in zip(ids, groups, share_steps.astype(np.int16), strict=True):
+        if sums := sums or dict.fromkeys(
+            _list_default_keys(query), np.zeros(len(edges) - 1, np.int64)
+        ):
+            steps = steps[[int(key[1] == CROSSWALK_MOVEMENT) for key in sums]]
+            matrix = np.array(list(sums.values()), np.int32)
+            results.append(
+                Volumes(intersection, list(sums), np.where(matrix + steps > 0, matrix, -1), steps)
             )
-            if _is_selected(query, movement, class_name):
-                # Pedestrians are never added to vehicles.
-                is_crossing = movement == CROSSWALK_MOVEMENT
-                key = (
-                    leg if "leg" in query.keys else ALL_VALUES,
-                    movement if "movement" in query.keys or is_crossing else ALL_VALUES,
-                    class_name if "class" in query.keys or is_crossing else ALL_VALUES,
-                )
-                sums[key] = sums.get(key, 0) + volumes[row]
-        if not sums:
-            key = (
-                (ALL_VALUES, CROSSWALK_MOVEMENT, pedestrian)
-                if has_only_pedestrians
-                else (ALL_VALUES,) * 3
-            )
-            sums[key] = np.zeros(len(edges) - 1, np.int64)
-        steps = share_steps[index, [int(key[1] == CROSSWALK_MOVEMENT) for key in sums]].astype(
-            np.int16
-        )
-        matrix = np.array(list(sums.values()), np.int32)
-        results.append(
-            Volumes(intersection, list(sums), np.where(matrix + steps > 0, matrix, -1), steps)
-        )
     return results
 
 

@@ -1,5 +1,6 @@
 """The text of CSV files."""
 
+import functools
 import re
 from typing import Any, Final
 
@@ -9,6 +10,7 @@ import numpy as np
 _NOT_TEXT: Final = re.compile(r"\s*(?:[-=+@].*|\d[-\d\s+.,:/%eE]*)", re.DOTALL)
 
 
+@functools.lru_cache
 def format_text(text: str) -> str:
     """Return text as a field. An apostrophe precedes what a spreadsheet would not keep as text."""
     if _NOT_TEXT.fullmatch(text):

@@ -160,14 +160,20 @@ def list_days(store: Store, first_frame: int) -> list[Unit]:
     return [Unit(first_frame, DAY_FRAMES, int(name)) for name in names]
 
 
-def get_intersections_path(sector: int, revision: int) -> str:
-    return f"intersections/sector-{sector}-revision-{revision}.parquet"
+def get_intersections_path(sector: int, revision: int, intersection: int | None = None) -> str:
+    """Revision 0 has a file for each intersection that was removed before it could be described."""
+    suffix = "" if intersection is None else f"-intersection-{intersection}"
+    return f"intersections/sector-{sector}-revision-{revision}{suffix}.parquet"
 
 
-def list_intersection_files(store: Store) -> list[tuple[int, int]]:
-    """Return the sorted arguments of get_intersections_path of the files that exist."""
-    names = _list_matches(store, "intersections", r"sector-(\d+-revision-\d+)\.parquet")
-    return sorted((int(name.split("-")[0]), int(name.split("-")[2])) for name in names)
+def list_intersection_files(store: Store) -> list[tuple[int, str]]:
+    """Return the sector and the path of each file of intersections, oldest revision first."""
+    pattern = re.compile(r"sector-(\d+)-revision-(\d+)(?:-intersection-\d+)?\.parquet")
+    matches = filter(None, map(pattern.fullmatch, store.list_names("intersections")))
+    return [
+        (int(item[1]), f"intersections/{item[0]}")
+        for item in sorted(matches, key=lambda item: int(item[2]))
+    ]
 
 
 def read_manifest(store: Store) -> Manifest:

@@ -4,9 +4,10 @@ The files of a minute are a function of the saved frames around it, and existing
 So any process can repeat any minute at any time, and the only state is the archive itself.
 """
 
+import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 import pyarrow as pa
@@ -104,7 +105,7 @@ class SectorWriter:
         self.failed_compaction_count = 0
         self._store = store
         self._retention_frames = round(track_retention_days * DAY_FRAMES)
-        self._intersection_rows: list[tuple[object, ...]] = []
+        self._intersection_rows: list[tuple[Any, ...]] = []
         self._features: MapFeatures = {}
         self._maps: Maps = {}
         # What has been read of the frames before _read_stop.
@@ -117,28 +118,31 @@ class SectorWriter:
     def update_sector(self, sector: SectorTopology, revision: int, features: MapFeatures) -> None:
         """Record the intersections' names and positions, and use features from now on."""
         if features is not self._features or sector != self.sector:
-            self._features, self._maps = (
-                features,
-                {
-                    item.id: build_intersection_map(
-                        features[item.id], item.latitude, item.longitude
-                    )
-                    for item in sector.intersections
-                    if item.id in features
-                },
-            )
-        self.sector, url = sector, sector.replicas[0].url
-        rows: list[tuple[object, ...]] = [
+            self._maps = {
+                item.id: build_intersection_map(features[item.id], item.latitude, item.longitude)
+                for item in sector.intersections
+                if item.id in features
+            }
+        self.sector, self._features, url = sector, features, sector.replicas[0].url
+        rows: list[tuple[Any, ...]] = [
             (item.id, item.name, item.latitude, item.longitude, url)
             for item in sector.intersections
         ]
         if rows != self._intersection_rows:
-            records = [(key, revision, *others) for key, *others in rows]
-            table = pa.Table.from_struct_array(
-                pa.array(records, pa.struct(SCHEMAS["intersections"]))
-            )
-            self._store.create_table(get_intersections_path(sector.id, revision), table)
+            self._write_intersections(get_intersections_path(sector.id, revision), revision, rows)
             self._intersection_rows = rows
+
+    def _write_intersections(self, path: str, revision: int, rows: list[tuple[Any, ...]]) -> None:
+        records = [(key, revision, *others) for key, *others in rows]
+        structs = pa.array(records, pa.struct(SCHEMAS["intersections"]))
+        self._store.create_table(path, pa.Table.from_struct_array(structs))
+
+    def _describe_removed_intersections(self, coverage: Any) -> None:
+        """Give a name to each intersection of coverage that the site no longer lists."""
+        listed_ids = (item.id for item in self.sector.intersections)
+        for key in set(coverage["intersection"].to_pylist()).difference(listed_ids):
+            row = key, f"Intersection {key}", math.nan, math.nan, self.sector.replicas[0].url
+            self._write_intersections(get_intersections_path(self.sector.id, 0, key), 0, [row])
 
     def resume_archive(self, first_frame: int) -> None:
         """Continue after the sector's last unit or, without one, with the minute of first_frame."""
@@ -189,6 +193,7 @@ class SectorWriter:
             "conflicts": build_conflict_table(batch, trajectories, self._maps, frames),
             "coverage": build_coverage_table(batch, gaps, intersections, frames),
         }
+        self._describe_removed_intersections(tables["coverage"])
         if unit == quarter:
             write_quarter(self._store, unit, tables)
         else:

@@ -163,10 +163,12 @@ async function showPeriod() {
     client.fetchJson("/v1/site", {}, signal),
   ]);
   const itemsById = new Map(intersections.map((item) => [String(item.id), item]));
+  const origin = intersections.find(({ latitude }) => latitude !== null);
   [selection, rankingKey] = [parameters, key];
   ranks = rows.filter((row) => itemsById.has(row.intersection)).map((row) => {
     const item = itemsById.get(row.intersection);
-    const [xM, yM] = projectPosition(item, intersections[0]);
+    // The archive may lack the position of a removed intersection.
+    const [xM, yM] = item.latitude === null ? [NaN, NaN] : projectPosition(item, origin);
     const value = key === "rate" ? row.conflicts_per_hour : row.max_severity;
     return { ...row, ...item, xM, yM, value: value && Number(value), isObserved: row.conflicts !== null };
   });

@@ -41,7 +41,7 @@ export class StudyMap {
   #drawMap() {
     const { context, width, height } = prepareCanvas(this.#canvas);
     if (!this.#ranks.length) return;
-    this.#viewport.updateTransform(computeBounds(this.#ranks), width, height);
+    this.#viewport.updateTransform(computeBounds(this.#ranks.filter(({ xM }) => Number.isFinite(xM))), width, height);
     const maxRadius = Math.min(MAX_RADIUS_PX, Math.max(2 * MIN_RADIUS_PX, 45 * this.#viewport.pixelsPerM));
     for (const [index, rank] of [...this.#ranks.entries()].reverse()) {
       const [x, y] = this.#viewport.projectPoint(rank);
