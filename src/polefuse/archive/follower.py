@@ -39,7 +39,7 @@ _MIN_RETRY_INTERVAL_S, _MAX_RETRY_INTERVAL_S = 0.25, 5.0
 _POLL_INTERVAL_S: Final = 0.25
 # This bounds the memory, as does the single thread: a sector's minute takes 8 MB as read, and
 # 150 MB while it is analysed.
-_MAX_READER_COUNT: Final = 3
+_MAX_READER_COUNT: Final = 2
 _REFUSED_STATUSES: Final = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
 _ERROR_CAUSES: Final = ("site", "store")
 

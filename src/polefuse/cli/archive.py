@@ -6,6 +6,7 @@ import re
 from pathlib import Path
 from typing import Annotated, Final
 
+import pyarrow as pa
 import typer
 from prometheus_client import CollectorRegistry, start_http_server
 
@@ -63,6 +64,8 @@ def run_command(
         except OSError as error:
             raise InputError(f"--listen {listen}: {error.strerror}") from None
     configure_logging(logging.StreamHandler())
+    # Arrow's own allocator would keep 80 MB that NumPy cannot reuse.
+    pa.set_memory_pool(pa.system_memory_pool())
     os.nice(_NICENESS)  # The host may also run a node.
 
     async def follow_site(client: Client) -> None:
