@@ -24,8 +24,9 @@ instead clears an open row, a takeover becomes a clear and a new request, which 
 Before a request, the adapter must learn whether the row exists. An update was the first choice: `noSuchName` means that it does not. But an agent that accepts every set
 would then never get a request. A clear gives the right outcome with either agent, and also removes a closed row.
 
-Two adapters without contact get the same result within milliseconds, so both would probe and both request. An active standby therefore waits 1.5 s, and a primary that
-has just regained its lease waits 0.5 s. With a 40 m range, the standby's wait costs a fast bus most of its lead.
+Two adapters without contact get the same result within milliseconds, so both would probe and both request. At first an active standby simply waited 1.5 s. That passed the
+scripted failovers, but 2 of 300 random ones, with two faults each and round trips up to 0.5 s, had two rows: a late attempt of the primary met the standby's. SNMP has no compare-and-set, but
+both adapters know the site's clock, so every attempt except the primary's first now waits for its owner's second. With one probe per turn, 15% loss then left a bus without any request, so a lost probe is repeated within the turn. With a 40 m range, the standby's wait costs a fast bus its whole lead.
 
 A new process first cancelled everything at once. The test against Net-SNMP showed it cancelling the request of a bus that it had not yet seen five times, and
 then requesting again, which a controller's reservice timer may refuse. It now waits 1.5 s. The virtual-time tests had missed that, because they only counted rows.

@@ -1,6 +1,7 @@
 """Bus priority against a simulated controller, in virtual time."""
 
 import struct
+from random import Random
 
 import pytest
 
@@ -175,3 +176,23 @@ def test_only_adapter_withdraws_its_predecessor_s_request_at_its_start():
     signal.start_adapter()
     signal.run_until(26.6)
     assert not signal.controller.priority.rows
+
+
+@pytest.mark.parametrize("seed", [110, 122, *range(8)])
+def test_random_faults_leave_no_request_duplicated_or_standing(seed):
+    """In the first two, a late attempt of the primary coincides with one of the standby."""
+    choices, signal = (
+        Random(seed),
+        VirtualSignal(FEATURES, drive_north("bus", 3, start_m=-110), seed=seed),
+    )
+    signal.loss = choices.choice([0, 0.05, 0.2, 0.35])
+    signal.max_delay_s = choices.choice([0.01, 0.1, 0.25])
+    for name in ("primary", "standby"):
+        signal.start_adapter(name)
+    signal.run_until(choices.choice([choices.uniform(0, 5), choices.uniform(0, 14)]))
+    for _ in range(choices.choice([1, 1, 2])):
+        fault = choices.choice(["restart", "pause", "partition"])
+        apply_fault(signal, fault, choices.uniform(0.1, 5))
+        signal.run_until(signal.time_s + choices.uniform(0, 2))
+    signal.run_until(max(signal.time_s, 13) + 8)
+    assert signal.max_open_count <= 1 and not signal.list_open_strategies()

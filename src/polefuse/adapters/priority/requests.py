@@ -28,14 +28,15 @@ _MIN_UPDATE_INTERVAL_S: Final = 1.0
 # An update also shows whether the controller still has the request.
 _MAX_UPDATE_INTERVAL_S: Final = 3.0
 _MAX_ARRIVAL_ERROR_S: Final = 1.0
-# After this time, an answer no longer shows that the controller has no request.
-_MAX_PROBE_AGE_S: Final = 0.3
-# If both processes run without contact, the standby finds the primary's request after this time.
-_STANDBY_DELAY_S: Final = 1.5
+_MIN_PROBE_TIMEOUT_S: Final = 0.1
+# Two processes without contact must not probe at once, or both would request. They take turns: the
+# primary has the first second of a demand and the even seconds of the site's clock, and the standby
+# the odd ones. A turn's probes and its request are sent early enough to arrive within it.
+_TURN_S: Final = 1.0
+_LATEST_PROBE_S: Final = 0.6
+_LATEST_REQUEST_S: Final = 0.7
 # Covers the overlap of two processes, and a delayed datagram.
 _SWEEP_DELAY_S: Final = 2.0
-# A standby learns within this time that the primary has resumed.
-_HANDOVER_S: Final = 0.5
 
 
 class _Step(Enum):
@@ -76,7 +77,9 @@ class PriorityRequester:
         self._step, self._due_s = _Step.NONE, -math.inf
         self._exchange: Exchange | None = None  # that is under way
         self._demand: Demand | None = None  # as last sent
-        self._sent_s = self._answered_s = self._handover_end_s = -math.inf
+        self._sent_s = self._turn_start_s = self._handover_end_s = -math.inf
+        self._sequence: int | None = None  # of the present demand
+        self._demand_start_s = -math.inf
         # When to withdraw a request that this process does not know of.
         self._sweep_times_s: list[float] = []
 
@@ -92,23 +95,32 @@ class PriorityRequester:
     def schedule_sweeps(self, earliest_s: float, now_s: float) -> None:
         """Record that another process may have made a request, or may just be making one."""
         self._sweep_times_s = [max(now_s, earliest_s), now_s + _SWEEP_DELAY_S]
-        self._handover_end_s = now_s + _HANDOVER_S
+        self._handover_end_s = now_s + _SWEEP_DELAY_S
 
     def send_message(
         self, demand: Demand | None, round_trip_s: float, now_s: float, unix_s: float
     ) -> None:
         """Send the next message if one is due. Call it after each answer, and every 0.1 s."""
+        if (sequence := demand.sequence if demand else None) != self._sequence:
+            self._sequence, self._demand_start_s = sequence, now_s
         if self._exchange:
-            if now_s - self._exchange.sent_s < max(_MIN_ANSWER_TIMEOUT_S, 3 * round_trip_s):
+            timeout_s = max(_MIN_ANSWER_TIMEOUT_S, 3 * round_trip_s)
+            if self._step is _Step.PROBE:  # It may be repeated, and its turn is short.
+                timeout_s = max(_MIN_PROBE_TIMEOUT_S, 2 * round_trip_s)
+            if now_s - self._exchange.sent_s < timeout_s:
                 return
             self._handle_timeout(now_s)
         self._select_step(demand, now_s)
         if self._step is _Step.NONE or now_s < self._due_s:
             return
-        if self._step is _Step.REQUEST and now_s - self._answered_s > _MAX_PROBE_AGE_S:
+        # On a slower link, a turn is too short for a probe and a request.
+        latest_s = _LATEST_REQUEST_S if round_trip_s < _LATEST_PROBE_S else 2 * round_trip_s
+        if self._step is _Step.REQUEST and now_s - self._turn_start_s > latest_s:
             self._step = _Step.PROBE
-        if self._step is _Step.PROBE and now_s < self._handover_end_s:
-            return
+        if self._step is _Step.PROBE:
+            self._turn_start_s = self._find_turn_start_s(now_s, unix_s)
+            if now_s - self._turn_start_s > _LATEST_PROBE_S:
+                return
         # Two addresses of one controller would each deliver the request.
         if len(self._client.list_destinations(now_s)) != 1:
             return
@@ -132,8 +144,7 @@ class PriorityRequester:
     def _select_step(self, demand: Demand | None, now_s: float) -> None:
         if self._step is _Step.NONE:
             if demand:
-                self._step, self._demand = _Step.PROBE, demand
-                self._due_s = now_s + _STANDBY_DELAY_S * self._is_standby
+                self._step, self._demand, self._due_s = _Step.PROBE, demand, now_s
             elif self._sweep_times_s and now_s >= self._sweep_times_s[0]:
                 self._step, self._due_s = _Step.CANCEL, now_s
                 del self._sweep_times_s[0]
@@ -147,6 +158,14 @@ class PriorityRequester:
             if self.is_requesting:
                 self.is_requesting = False
                 self._report_change(False)
+
+    def _find_turn_start_s(self, now_s: float, unix_s: float) -> float:
+        """Return when this process's latest turn began."""
+        start_s = now_s - (unix_s + _TURN_S * self._is_standby) % (2 * _TURN_S)
+        if self._is_standby:
+            return start_s if now_s - self._demand_start_s >= _TURN_S else -math.inf
+        # Just after a handover, this process may have learned of the demand later than the other.
+        return max(start_s, self._demand_start_s) if now_s >= self._handover_end_s else start_s
 
     def _needs_update(self, demand: Demand, now_s: float) -> bool:
         assert self._demand is not None
@@ -172,7 +191,7 @@ class PriorityRequester:
     def _handle_answer(self, exchange: Exchange, now_s: float) -> None:
         if exchange is not self._exchange:
             return
-        self._exchange, self._answered_s = None, now_s
+        self._exchange = None
         step, error = self._step, exchange.responses[0].error
         is_absent = error in ("", NO_SUCH_NAME)  # after a clear
         if step is _Step.PROBE:
