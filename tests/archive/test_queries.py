@@ -205,3 +205,9 @@ def test_names_stay_text_in_a_spreadsheet():
     names = ["5th & Main", "007", "3/4", " @x", "-A, B", 'Say "a"']
     expected = ["5th & Main", "'007", "'3/4", "' @x", '"\'-A, B"', '"Say ""a"""']
     assert list(map(format_text, names)) == expected
+
+
+def test_sector_without_its_list_of_intersections_is_not_left_out(archive, tmp_path):
+    copy = Archive(str(shutil.copytree(archive.location, tmp_path / "a")))
+    shutil.rmtree(tmp_path / "a/intersections")
+    assert "intersections/sector-0-* is missing" in copy.get_error("conflicts", "--rank=rate")

@@ -26,6 +26,7 @@ from polefuse.archive.layout import (
     list_intersection_files,
     list_minutes,
     list_quarters,
+    list_sectors,
     read_manifest,
 )
 from polefuse.archive.periods import convert_frame
@@ -89,7 +90,11 @@ class Catalog:
         self.store, self.manifest = store, read_manifest(store)
         self.intersections: dict[int, ArchivedIntersection] = {}
         names = ["intersection", *ArchivedIntersection._fields[2:]]
-        for sector, path in list_intersection_files(store):
+        sectors, files = list_sectors(store), list_intersection_files(store)
+        if missing_sectors := sectors.difference(sector for sector, _ in files):
+            path = store.describe_path(f"intersections/sector-{min(missing_sectors)}-*")
+            raise MissingFileError(f"{path} is missing; restart the archiver to write it again")
+        for sector, path in files:
             table = store.read_table(path, names)
             for key, *values in zip(*table.to_pydict().values(), strict=True):
                 self.intersections[key] = ArchivedIntersection(key, sector, *values)

@@ -177,6 +177,11 @@ def _count_group(
     # A share is 0 or 1 only if it is exactly that.
     share_steps = np.maximum(observed_counts * _SHARE_STEPS // np.diff(edges), observed_counts > 0)
     get_key = functools.cache(functools.partial(_get_series_key, query))
+
+    @functools.cache
+    def get_order(key: Labels) -> list[int]:
+        return [[ALL_VALUES, *names].index(name) for name, names in zip(key, labels, strict=True)]
+
     groups: list[dict[Labels, NDArray[np.int64]]] = [{} for _ in ids]
     for (index, leg, movement, class_index), values in zip(series.tolist(), volumes, strict=True):
         if key := get_key(labels[0][leg], labels[1][movement], labels[2][class_index]):
@@ -186,6 +191,7 @@ def _count_group(
         if sums := sums or dict.fromkeys(
             _list_default_keys(query), np.zeros(len(edges) - 1, np.int64)
         ):
+            sums = {key: sums[key] for key in sorted(sums, key=get_order)}
             steps = steps[[int(key[1] == CROSSWALK_MOVEMENT) for key in sums]]
             matrix = np.array(list(sums.values()), np.int32)
             results.append(

@@ -160,6 +160,18 @@ def list_days(store: Store, first_frame: int) -> list[Unit]:
     return [Unit(first_frame, DAY_FRAMES, int(name)) for name in names]
 
 
+def list_sectors(store: Store) -> set[int]:
+    """Return the sectors that have minutes, or quarter hours on the first or the last day."""
+    dates = list_dates(store)
+    directories = [
+        "minutes/coverage",
+        *(f"coverage/{format_date(item)}" for item in dates[:1] + dates[-1:]),
+    ]
+    return {
+        int(name) for item in directories for name in _list_matches(store, item, r"sector=(\d+)")
+    }
+
+
 def get_intersections_path(sector: int, revision: int, intersection: int | None = None) -> str:
     """Revision 0 has a file for each intersection that was removed before it could be described."""
     suffix = "" if intersection is None else f"-intersection-{intersection}"

@@ -105,7 +105,7 @@ class SectorWriter:
         self.failed_compaction_count = 0
         self._store = store
         self._retention_frames = round(track_retention_days * DAY_FRAMES)
-        self._intersection_rows: list[tuple[Any, ...]] = []
+        self._intersection_rows: list[tuple[Any, ...]] | None = None
         self._features: MapFeatures = {}
         self._maps: Maps = {}
         # What has been read of the frames before _read_stop.
