@@ -37,3 +37,16 @@ episode at all.
 The first version ranked a phantom worst: two oncoming vehicles whose boxes grazed, with a time to collision of 0. The least time is now taken only
 over frames that carry at least 70% of the episode's highest weight. With 40%, pedestrians' times were 0.06 s too low on average; with
 80%, 0.005 s. Averaging over thresholds, or weighting by the live score alone, left the standard deviation at 0.21 s or above.
+
+## An independent test
+
+A tester model asked for the worst pedestrian conflicts of nine intersections, on a cluster that lost a node and its archiver. All left turns were right.
+Four of the five worst intersections by severity were right. By count, the truly worst had 9 of its 17 conflicts reported, because a jaywalker's
+track scored 0.27 to 0.65 or did not exist. Keeping a track from a score of 0.25 instead of 0.5 found one more, and changed nothing on the fitting
+seeds. The rest needs better sensing.
+
+The tester also read three times to collision of 0 as crashes, where the truth had no hazard. Frames in which the boxes are within 0.3 m now give no
+time to collision. That cut the reports below 0.1 s from 9 to 4 in 570 s of 25 intersections, of which 1 is true.
+
+The crosswalk counts first seemed 2 to 3.5% wrong. Nearly all of that was my scorer, which counted a jaywalker each time that they wavered across the
+road's middle. It now requires 2.5 m on each side, as the counter does.

@@ -48,11 +48,8 @@ def test_collision_is_reported_although_its_boxes_overlap(tmp_path):
     second = scene.add_user(START, [(0, 0, -42), (4, 0, -2), (9, 0, -2)])
     scene.add_hazard(range(START + 22, START + 40), first, second)
     (row,) = list_conflicts(tmp_path, scene)
-    assert (row["kind"], row["min_time_to_collision_s"], row["post_encroachment_time_s"]) == (
-        "crossing",
-        0,
-        0,
-    )
+    assert (row["kind"], row["post_encroachment_time_s"]) == ("crossing", 0)
+    assert row["min_time_to_collision_s"] < 0.15
 
 
 def test_live_alarm_for_a_pair_that_passes_clear_is_no_conflict(tmp_path):

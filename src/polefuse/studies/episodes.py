@@ -48,11 +48,14 @@ _MIN_SMOOTHED_FRAMES: Final = 0.5
 _SUSTAINED_FRAMES: Final = 5
 # The least time to collision is that of the frames with this share of the highest weight.
 _MIN_WEIGHT_SHARE: Final = 0.7
+_POSITION_ERROR_M, _CONTACT_WEIGHT = 0.3, 0.01
 # An episode ends with a pause of this length, and is judged by its first frames.
 _MAX_PAUSE_FRAMES, _JUDGED_FRAMES = 10, 30
 _LEAD_FRAMES: Final = 5  # judged too, since the live scores may rise earlier
 _MARGIN_FRAMES: Final = _JUDGED_FRAMES + 2 * _MAX_PAUSE_FRAMES
-_SERIES: Final = np.dtype([(name, "f8") for name in ("weight", "live_score", "gap_m", "time_s")])
+_SERIES: Final = np.dtype(
+    [(name, "f8") for name in ("weight", "live_score", "gap_m", "separation_m", "time_s")]
+)
 
 
 class LiveHazards(NamedTuple):
@@ -136,6 +139,8 @@ def _summarize_series(series: Rows, first_frame: int, episode: Any) -> None:
             live_frames + item["live_score"],
         )
         item["weight"] *= item["live_score"] + 0.05
+        if item["separation_m"] < _POSITION_ERROR_M:  # A contact would be a guess.
+            item["weight"] *= _CONTACT_WEIGHT
         max_weight = max(max_weight, item["weight"])
         if index + _SUSTAINED_FRAMES <= len(series):
             score, gap_m = 1.0, -1.0
@@ -179,7 +184,8 @@ def _judge_episode(
         item = series[frame - start]
         item["gap_m"], item["time_s"] = compute_gap(a, b), estimate_time_to_collision(a, b)
         item["live_score"], item["weight"] = _get_live_score(live, frame, p["id"], q["id"]), 0.0
-        separation_m = min(separation_m, measure_separation(a, b))
+        item["separation_m"] = measure_separation(a, b)
+        separation_m = min(separation_m, item["separation_m"])
         radius_m = math.sqrt(max(a.x_m**2 + a.y_m**2, b.x_m**2 + b.y_m**2))
         if radius_m > SCORED_RADIUS_M:
             item["live_score"], item["gap_m"] = 0.0, 1.0

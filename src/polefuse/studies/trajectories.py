@@ -25,7 +25,7 @@ SAMPLE: Final = np.dtype(
     [(name, "f4") for name in ("x_m", "y_m", "vx_m_s", "vy_m_s", "cosine", "sine", "score")]
     + [("id", "u4")]
 )
-# The rows of a track from its first confident object to its last.
+# The rows of a track from its first object with _MIN_SCORE_PERMILLE to its last.
 _FRAGMENT: Final = np.dtype(
     [(name, "i8") for name in ("intersection", "first_row", "last_row", "successor")]
     + [("has_predecessor", "?")],
@@ -35,7 +35,7 @@ _MAX_HEADING_CENTIRAD: Final = 315
 _HEADINGS_RAD: Final = np.arange(-_MAX_HEADING_CENTIRAD, _MAX_HEADING_CENTIRAD + 1) / 100
 _COSINES, _SINES = np.cos(_HEADINGS_RAD), np.sin(_HEADINGS_RAD)
 _MAX_PEDESTRIAN_SIZE_M: Final = 0.8
-_MIN_SCORE_PERMILLE: Final = 500
+_MIN_SCORE_PERMILLE, _CONFIDENT_SCORE_PERMILLE = 250, 500
 _MIN_CONFIDENT_COUNT: Final = 3
 _MAX_GAP_FRAMES: Final = 30
 _MAX_OVERLAP_FRAMES: Final = 10
@@ -58,11 +58,12 @@ class Trajectories(NamedTuple):
 def _find_fragments(tracks: Tracks) -> Rows:
     fragments, count = np.zeros(len(tracks.intersections), _FRAGMENT), 0
     for track in range(len(fragments)):
-        first_row = last_row = confident_count = 0
+        first_row, last_row, confident_count = -1, -1, 0
         for row in range(tracks.offsets[track], tracks.offsets[track + 1]):
-            if tracks.objects[row]["score_permille"] >= _MIN_SCORE_PERMILLE:
-                first_row, last_row = first_row if confident_count else row, row
-                confident_count += 1
+            score_permille = tracks.objects[row]["score_permille"]
+            if score_permille >= _MIN_SCORE_PERMILLE:
+                first_row, last_row = row if first_row < 0 else first_row, row
+            confident_count += score_permille >= _CONFIDENT_SCORE_PERMILLE
         if confident_count >= _MIN_CONFIDENT_COUNT:
             fragment = fragments[count]
             fragment["intersection"], fragment["successor"] = tracks.intersections[track], -1
