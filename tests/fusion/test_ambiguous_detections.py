@@ -16,6 +16,7 @@ from tests.support.fusion.ambiguous_detections import (
 from tests.support.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.support.fusion.detection_sweep import (
     CAMERA_AND_RADAR,
+    ERROR_LIMITS,
     DisagreeingSite,
     check_site,
     create_column,
@@ -325,8 +326,9 @@ def test_waiting_road_user_has_the_class_of_most_poles(class_index, label, pole_
     check_site(DisagreeingSite(case, users, change_labels), min_count=100)
 
 
-def test_runner_beside_a_cyclist_is_mostly_published_although_no_pole_sees_both():
-    assert measure_merged_share(1.5) < 0.25
+@pytest.mark.parametrize("spacing_m", [1.2, 1.5])
+def test_runner_beside_a_cyclist_is_published_although_no_pole_sees_both(spacing_m):
+    assert measure_merged_share(spacing_m) <= ERROR_LIMITS["missed"]
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -104,3 +104,7 @@ def test_poles_that_watch_adjacent_lanes_are_not_taken_for_near_side_cameras(off
 )
 def test_oversize_width_without_a_length_is_published(first_fields, expected_m):
     assert measure_bus_size(first_fields, {"width_m": 4}) == pytest.approx(expected_m, rel=0.15)
+
+
+def test_ordinary_length_without_a_width_does_not_dilute_an_unusual_width():
+    assert measure_bus_size({"width_m": 4}, {"length_m": 12})[1] == pytest.approx(4, rel=0.15)

@@ -68,3 +68,32 @@ def test_rider_box_with_a_higher_score_does_not_erase_the_cyclist(score, rider_s
     site = DisagreeingSite(Case(pole_count=2, scores=(score, score)), users, add_riders)
     for outcome in site.run_frames(150)[15:]:
         assert CYCLIST in outcome.objects.class_indices[outcome.objects.scores >= 0.5]
+
+
+def test_frequent_second_box_duplicates_no_pedestrian():
+    random = np.random.default_rng(0)
+
+    def add_boxes(_, detections):
+        return detections + [
+            item
+            | {"score": random.uniform(0.2, 0.9)}
+            | {name: random.normal(item[name], 0.2) for name in ("x_m", "y_m")}
+            for item in detections
+        ]
+
+    users = [RoadUser(PEDESTRIAN, 1, 0, create_path(-20 + y_m * 1j, 1.4)) for y_m in (-8, 0, 8)]
+    check_site(DisagreeingSite(Case(noise_m=0.15), users, add_boxes))
+
+
+def test_noisy_group_is_published_promptly():
+    users = [
+        RoadUser(PEDESTRIAN, 1, 0, create_path(start_m + 0.7j * index, speed_m_s))
+        for start_m, speed_m_s in [(-8 + 8j, 0), (-15 - 6j, 1.4)]
+        for index in range(3)
+    ]
+    counts = []
+    for seed in range(10):
+        case = Case(seed, pole_count=1, noise_m=0.3, miss_probability=0.3, scores=(0.5, 0.9))
+        outcomes = DetectionSite(case, [users]).run_frames(150)[8:]
+        counts += [min((item.objects.scores >= 0.5).sum(), len(users)) for item in outcomes]
+    assert sum(counts) > 0.99 * len(users) * len(counts)

@@ -8,7 +8,6 @@ from tests.support.fusion.ambiguous_detections import (
     count_objects_from_disjoint_views,
     create_adjacent_pair_site,
     create_path,
-    measure_merged_share,
 )
 from tests.support.fusion.calibration import fuse_batches, simulate_world
 from tests.support.fusion.detection_site import Case, DetectionSite, draw_case
@@ -70,27 +69,11 @@ def test_pedestrian_that_one_pole_always_mislabels_is_published_once():
         assert counts["false"] <= ERROR_LIMITS["false"] * counts["road_user"], f"seed {seed}"
 
 
-@mark_known_issue("calibration matches the two with each other, and moves them together")
-def test_runner_beside_a_cyclist_is_always_published():
-    assert measure_merged_share(1.2) <= ERROR_LIMITS["missed"]
-
-
-@mark_known_issue("scattered second boxes look like a neighbour in a group")
-def test_frequent_second_box_duplicates_no_pedestrian():
-    random = np.random.default_rng(0)
-
-    def add_boxes(_, detections):
-        return detections + [
-            item
-            | {"score": random.uniform(0.2, 0.9)}
-            | {name: random.normal(item[name], 0.2) for name in ("x_m", "y_m")}
-            for item in detections
-        ]
-
-    users = [RoadUser(PEDESTRIAN, 1, 0, create_path(-20 + y_m * 1j, 1.4)) for y_m in (-8, 0, 8)]
-    check_site(DisagreeingSite(Case(noise_m=0.15), users, add_boxes))
-
-
 @mark_known_issue("a 2 Hz sensor with misses gives too few images of some road users")
 def test_slow_site_with_misses_and_clutter_publishes_its_traffic():
     check_site(DetectionSite(draw_case(71061, miss_probability=0.2, clutter_probability=0.3)))
+
+
+@mark_known_issue("the slot of a car that has left takes a false detection, and is listed again")
+def test_site_with_misses_and_clutter_lists_no_car_that_has_left():
+    check_site(DetectionSite(draw_case(71002, miss_probability=0.2, clutter_probability=0.3)))

@@ -5,10 +5,8 @@ import numpy as np
 from polefuse.constants import CAR
 from polefuse.fusion.sizes import CLASS_SIZES_M
 from tests.support.fusion.collision_alarms import CONTACT_S, count_one_pole_alarm_frames
-from tests.support.fusion.detection_site import Case, DetectionSite
-from tests.support.fusion.signal_traffic import STEP_S, RoadUser
+from tests.support.fusion.signal_traffic import STEP_S
 from tests.support.known_issues import check_precondition, mark_known_issue
-from tests.support.sector_cluster import list_fused_poles
 
 
 @mark_known_issue("a new owner lacks the slot network's memory of each object")
@@ -21,12 +19,3 @@ def test_late_takeover_does_not_delay_the_alarm_of_a_starting_car():
     check_precondition(expected >= 5, "the alarm starts without a takeover")
     counts = [count_one_pole_alarm_frames(path_m, seed, CONTACT_S - 1.2) for seed in range(3)]
     assert np.mean(counts) >= expected - 1
-
-
-@mark_known_issue("a receiver is excluded after six lost uploads, which takes one pole 12 frames")
-def test_late_takeover_costs_the_only_pole_of_a_sector_at_most_two_uploads():
-    users = [RoadUser(CAR, 1, 0, list(np.linspace(-20, 20, 200) + 0j))]
-    site = DetectionSite(Case(pole_count=1), [users])
-    site.run_until(site.convert_time(3))
-    del site.replicas[site.owner_node]
-    assert sum(not list_fused_poles([outcome]) for outcome in site.run_frames(20)) <= 2

@@ -1,7 +1,5 @@
 """Vehicles that start from rest."""
 
-import pytest
-
 from tests.support.fusion.starting_vehicles import check_starts
 from tests.support.known_issues import mark_known_issue
 from tests.support.pole.detectors import Detector, DetectorCluster
@@ -14,9 +12,8 @@ def test_hard_start_at_2_hz_raises_an_alarm_before_the_contact():
         check_starts(seed, rate_hz=2)
 
 
-@mark_known_issue("the filter takes the first metres of a start for noise")
-@pytest.mark.parametrize(("pole_count", "rate_hz", "budget_mbit_s"), [(1, 5, 1.6), (4, 4, 0.011)])
-def test_starting_queue_is_within_2_m_or_flagged(pole_count, rate_hz, budget_mbit_s):
-    detector = Detector(list_queues, rate_hz=rate_hz, noise_m=0.2)
-    cluster = DetectorCluster(pole_count * [[detector]], budget_mbit_s=budget_mbit_s)
+@mark_known_issue("a car gets one token a second, and single uncertain objects cause no flag")
+def test_starting_queue_is_within_2_m_or_flagged_with_a_dozen_tokens():
+    detector = Detector(list_queues, rate_hz=4, noise_m=0.2)
+    cluster = DetectorCluster(4 * [[detector]], budget_mbit_s=0.011)
     assert list_flags_and_misses(cluster, list_queues).count((False, True)) == 0

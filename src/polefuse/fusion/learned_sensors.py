@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.fusion.calibration.snapshot import hash_rows, match_records
+from polefuse.fusion.existence.handover import ModelHandover
+from polefuse.fusion.existence.state import ModelState
 from polefuse.fusion.poles import POLE_DTYPE
 from polefuse.fusion.slots import RecordArray
 from polefuse.fusion.tokens import MAX_VARIANCE
@@ -40,10 +42,18 @@ class LearnedSensors:
     The noise is relative to the bundle, so it applies to the same pole with the same bundle_hash.
     The reference point comes from comparing poles, so it applies while their surveys are unchanged.
     Malformed content changes nothing.
+
+    Attributes:
+        model: It does the same for the model of existence.
     """
 
     def __init__(
-        self, layout: SectorLayout, bundle_hash: str, poles: RecordArray, evidence: RecordArray
+        self,
+        layout: SectorLayout,
+        bundle_hash: str,
+        poles: RecordArray,
+        evidence: RecordArray,
+        existence: ModelState,
     ) -> None:
         self._poles, self._evidence = poles, evidence
         self._has_headings = np.zeros(layout.pole_count, np.bool_)  # in any token so far
@@ -55,6 +65,7 @@ class LearnedSensors:
         survey_keys = hash_rows(np.column_stack([layout.pole_ids, poses.astype(np.int64)]), "<u8")
         self._intersection_keys = np.zeros(layout.intersection_count, np.uint64)
         np.bitwise_xor.at(self._intersection_keys, rows, survey_keys)
+        self.model = ModelHandover(existence, self._pole_keys, survey_keys)
 
     def record_headings(self, pole_rows: NDArray[np.int64], measurements: Measurements) -> None:
         """Record the poles that have a measured heading in one batch."""

@@ -137,7 +137,10 @@ def create_token_slot(table: SlotTable, grid: SlotGrid, token: Record) -> int:
         estimate.length_m += probability * CLASS_SIZES_M[0, class_index]
         estimate.width_m += probability * CLASS_SIZES_M[1, class_index]
     variance = BIRTH_VELOCITY_VARIANCES[1] + token.radial_speed_m_s**2
-    variance += BIRTH_VELOCITY_VARIANCES[0] * (1 - estimate.class_probabilities[PEDESTRIAN])
+    share = 1 - estimate.class_probabilities[PEDESTRIAN]
+    # A label leaves a tenth to the other classes, with which a slot would leap to a neighbour.
+    share *= share if table.parameters[0].reads_detections else 1.0
+    variance += BIRTH_VELOCITY_VARIANCES[0] * share
     for axis in range(2):
         covariance[ENTRY[X + axis, X + axis]] = _BIRTH_POSITION_VARIANCE_M2
         covariance[ENTRY[VX + axis, VX + axis]] = variance

@@ -13,7 +13,7 @@ from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.calibration.sector_calibration import SectorCalibration
-from polefuse.fusion.existence.model import update_beliefs
+from polefuse.fusion.existence.model import update_beliefs, update_scores
 from polefuse.fusion.existence.parameters import read_existence_parameters
 from polefuse.fusion.existence.state import allocate_state
 from polefuse.fusion.interface import Coverage, FusedFrame, PoleHealth, SlotView
@@ -38,7 +38,7 @@ _MIN_SCATTER_WEIGHT: Final = 5.0  # fewer samples are shrunk towards 0
 _CERTAIN_SCORE: Final = 0.8  # it stays over 0.5 when it is discounted for publication
 # seed_slots keeps a slot's own state if it is at most this many frames older than the outcome.
 _MAX_RETAINED_AGE_FRAMES: Final = 3
-_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes])
+_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes, bytes, bytes])
 
 
 def _assume_complete_uploads(pole_count: int, pole_rows: NDArray[np.int64]) -> Coverage:
@@ -95,7 +95,7 @@ class SectorFusion:
             counts = layout.intersection_count, self.slot_count
             self.box_corrector = BoxCorrector(workspace.poles, *counts)
             self._sensors = LearnedSensors(
-                layout, bundle.hash, workspace.poles, self.box_corrector.evidence
+                layout, bundle.hash, workspace.poles, self.box_corrector.evidence, self.existence
             )
 
     @property
@@ -205,6 +205,8 @@ class SectorFusion:
         if self._reads_detections:
             update_beliefs(reference, self.existence, coverage)
         estimate_slots(reference, coverage, frame_count)
+        if self._reads_detections:
+            update_scores(reference, self.existence)
         is_recent = frame - self._pair_frame <= MAX_HISTORY_GAP_FRAMES
         fused, self.pairs, self.pair_features = publish_frame(
             reference, pole_rows, token_indices, self.pairs if is_recent else self.pairs[:0]
@@ -216,7 +218,10 @@ class SectorFusion:
 
     def pack_snapshot(self) -> bytes:
         """Return what has been learned about the poles, for a standby or a changed layout."""
-        sensors = self._sensors.pack_state() if self._sensors else (b"", b"")
+        sensors = (b"",) * 4
+        if self._sensors:
+            slots = self.table.slots[: self._counters["slot_limit"]]
+            sensors = (*self._sensors.pack_state(), *self._sensors.model.pack_state(slots))
         return msgspec.msgpack.encode((self.calibration.pack_snapshot(), *sensors))
 
     def restore_snapshot(self, snapshot: bytes) -> None:
@@ -227,7 +232,8 @@ class SectorFusion:
             return
         self.calibration.restore_snapshot(calibration)
         if self._sensors:
-            self._sensors.restore_state(*sensors)
+            self._sensors.restore_state(*sensors[:2])
+            self._sensors.model.restore_state(*sensors[2:])
 
     def seed_slots(
         self,
@@ -275,6 +281,7 @@ class SectorFusion:
         next_id = int(self._counters["next_object_id"])
         lacks_headings = np.zeros(self._intersection_count, np.bool_)
         if self._sensors:
+            self._sensors.model.record_takeover(frame)
             lacks_headings = self._sensors.find_intersections_without_headings()
         centres_xy_m = self._workspace.grid.centres_xy_m
         seed_objects(

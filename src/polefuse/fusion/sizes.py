@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 
 from polefuse.codec.detection_tokens import CLASS_SIZES_M
-from polefuse.constants import CLASS_COUNT
+from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import clip_magnitude
 from polefuse.fusion.slots import Record
 from polefuse.fusion.tokens import MAX_VARIANCE
@@ -26,6 +26,7 @@ _LOG_CLASS_SIZES: Final = np.log(CLASS_SIZES_M)
 _CONSTANT_ERROR_SHARE: Final = 0.5
 # A measured size beyond this many standard deviations from the typical one is believed.
 _OUTLIER_SIGMAS: Final = 2.0
+_MAX_PEDESTRIAN_LOG_RATIO: Final = math.log(3.0)  # which admits a wheelchair or a pram
 # Within a class, the width grows as this power of the length, by at most this log ratio.
 _WIDTH_EXPONENT: Final = 0.5
 _MAX_WIDTH_SHIFT: Final = 0.08
@@ -71,6 +72,11 @@ def estimate_size(slot: Block) -> None:
         prior_variance = gather_vector(_CLASS_SIGMAS, entries) ** 2
         excess = (mean - prior_mean) ** 2 - _OUTLIER_SIGMAS**2 * (prior_variance + variance)
         prior_variance += max(0.0, excess)
+        # A size far beyond a pedestrian's is that of a vehicle whose tokens the slot once took.
+        is_foreign = (estimate.class_index == PEDESTRIAN) & (
+            mean - prior_mean > _MAX_PEDESTRIAN_LOG_RATIO
+        )
+        mean = select_lanes(is_foreign, prior_mean, mean)
         gain = prior_variance / (prior_variance + variance)
         size_m = compute_exp(prior_mean + gain * (mean - prior_mean))
         if axis == 0:

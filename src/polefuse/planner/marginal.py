@@ -16,11 +16,15 @@ from polefuse.planner.hints import (
     HINT_HEADER,
     RANK_BY_VALUE,
     choose_base_priority,
-    encode_priority,
 )
 from polefuse.planner.networks import load_networks
 from polefuse.planner.pacing import demand_early_uploads, estimate_window_bytes
-from polefuse.planner.parameters import GrantRules, SensorPrior, read_parameters
+from polefuse.planner.parameters import (
+    GrantRules,
+    SensorPrior,
+    choose_min_priority,
+    read_parameters,
+)
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.ranges import compute_ranges_m, extend_ranges
 from polefuse.planner.senders import build_senders, create_pole_histories, record_grants
@@ -66,10 +70,10 @@ def _tabulate_rates(bundle: ModelBundle, rules: GrantRules) -> tuple[NDArray[np.
     return rates, table
 
 
-def _build_hint_header(prior: SensorPrior, min_token_value: float) -> NDArray[np.uint8]:
+def _build_hint_header(prior: SensorPrior, min_priority: int) -> NDArray[np.uint8]:
     header = np.zeros(1, HINT_HEADER)
     header["ranking"], header["max_range_m"] = RANK_BY_VALUE, prior.max_range_m
-    header["min_priority"] = encode_priority(min_token_value)
+    header["min_priority"] = min_priority
     return header.view(np.uint8)
 
 
@@ -88,12 +92,13 @@ class MarginalPolicy(Policy):
         self._rules = rules = read_parameters(GrantRules, bundle.planner_parameters)
         prior = read_parameters(SensorPrior, bundle.planner_parameters)
         self._rates, self._rate_table = _tabulate_rates(bundle, rules)
-        self._decays, self._hint_header = tabulate_decays(prior), _build_hint_header(prior, 0.0)
+        self._decays, self._hint_header = tabulate_decays(prior), _build_hint_header(prior, 0)
         self._token_price, self._ranges_m = _INITIAL_TOKEN_PRICE, compute_ranges_m(layout, bundle)
 
         rate = int(bundle.rates[_select_rates(bundle, rules.window_retained_information)][0])
         self._window_rate, self._window_price = rate, rules.get_min_token_value(rate)
-        self._window_hint_header = _build_hint_header(prior, self._window_price)
+        min_priority = choose_min_priority(bundle, self._window_price)
+        self._window_hint_header = _build_hint_header(prior, min_priority)
         share_bytes = 2 * HEADER_BYTES + rules.window_token_count * rate
         self._min_window_budget_bytes = share_bytes * layout.pole_count
         # Under a window, only the pole knows when it has last sent a token.

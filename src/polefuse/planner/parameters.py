@@ -5,9 +5,10 @@ from typing import Annotated, Any, Final, NamedTuple, TypeVar
 
 import msgspec
 
+from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.errors import InputError
-from polefuse.planner.hints import UNLIMITED_RANGE
+from polefuse.planner.hints import UNLIMITED_RANGE, encode_priority
 
 Parameters = TypeVar("Parameters", bound=NamedTuple)
 Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
@@ -95,6 +96,15 @@ _RETIRED_NAMES: Final = """
     staleness_confidence_exponent staleness_long_weight staleness_novelty_weight staleness_range_m
     staleness_speed_weight staleness_weight variance_exponent velocity_correlation velocity_weight
 """
+
+
+def choose_min_priority(bundle: ModelBundle, price: float) -> int:
+    """Return the priority below which a pole withholds a token, although its grant has room.
+
+    Every detection that fits is sent. The token network was fitted on feature tokens, of which
+    other poles have more, and would withhold those that show the start of a waiting car.
+    """
+    return 1 if bundle.sensor_parameters else encode_priority(price)
 
 
 def read_parameters(parameter_type: type[Parameters], values: Mapping[str, Any]) -> Parameters:

@@ -20,7 +20,13 @@ from polefuse.planner.hints import (
 )
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.pacing import estimate_window_bytes, pace_uploads
-from polefuse.planner.parameters import GrantRules, SensorPrior, StandingRules, read_parameters
+from polefuse.planner.parameters import (
+    GrantRules,
+    SensorPrior,
+    StandingRules,
+    choose_min_priority,
+    read_parameters,
+)
 from polefuse.planner.protection import add_repeats
 from polefuse.planner.radio import RadioEstimate
 from polefuse.planner.ranges import compute_ranges_m, extend_ranges
@@ -33,6 +39,7 @@ from polefuse.wire.sizes import PROTECTION_NONE, compute_upload_wire_bytes
 _QUERY_MASK: Final = -1  # the summary reports on every unsent token
 # A pole keeps its repeat until its loss is below this fraction of full_repeat_loss.
 _REPEAT_HYSTERESIS: Final = 0.8
+_USUAL_POLE_COUNT: Final = 4  # of an intersection, to which full_repeat_loss applies
 # Send times are recomputed once the link's rate has changed by this fraction.
 _PACING_TOLERANCE: Final = 0.05
 
@@ -80,7 +87,10 @@ def _build_terms(bundle: ModelBundle, mode: PlanMode, extra_header_bytes: int) -
     rate = int(bundle.rates[is_sufficient].min(initial=bundle.rates[-1]))
     grant_rules = read_parameters(GrantRules, bundle.planner_parameters)
     price = value_factor * grant_rules.get_min_token_value(rate)
-    header["min_priority"] = encode_priority(price)
+    is_normal = mode == PlanMode.NORMAL
+    header["min_priority"] = (
+        choose_min_priority(bundle, price) if is_normal else encode_priority(price)
+    )
     header["base_priority"] = choose_base_priority(price)
     min_byte_limit = _compute_byte_limit(min_token_count, rate, extra_header_bytes)
     max_byte_limit = _compute_byte_limit(TOKENS_PER_POLE, rate, extra_header_bytes)
@@ -102,12 +112,12 @@ def _update_copy_counts(
     links: Records,
     is_reachable: NDArray[np.bool_],
     sector_loss: float,
-    repeat_loss: float,
+    repeat_losses: NDArray[np.float64],
 ) -> bool:
     """Set how many copies of its upload each pole should send; return whether any changed."""
     has_changed = False
     for pole, previous_count in enumerate(copy_counts):
-        max_loss = repeat_loss * _REPEAT_HYSTERESIS if previous_count > 1 else repeat_loss
+        max_loss = repeat_losses[pole] * (_REPEAT_HYSTERESIS if previous_count > 1 else 1.0)
         count = is_reachable[pole] * (1 + (sector_loss + links[pole]["excess_loss"] > max_loss))
         has_changed |= count != previous_count
         copy_counts[pole] = count
@@ -130,6 +140,10 @@ class StandingGrants:
     ) -> None:
         self._layout, self._radio = layout, radio
         self._terms = [_build_terms(bundle, mode, extra_header_bytes) for mode in PlanMode]
+        # With fewer poles, a lower loss leaves an intersection without uploads as often.
+        rows = layout.pole_intersection_rows
+        exponents = np.maximum(_USUAL_POLE_COUNT / np.bincount(rows)[rows], 1)
+        self._repeat_losses = [terms.repeat_loss**exponents for terms in self._terms]
         self._plan = allocate_plan(layout.pole_count)
         self._ranges_m = compute_ranges_m(layout, bundle)
         # The inputs of _plan, and the sum of its byte limits.
@@ -157,7 +171,11 @@ class StandingGrants:
         if budget_bytes < terms.min_byte_limit * layout.pole_count:
             return None
         has_changed = _update_copy_counts(
-            self._copy_counts, radio.links, is_reachable, radio.sector_loss, terms.repeat_loss
+            self._copy_counts,
+            radio.links,
+            is_reachable,
+            radio.sector_loss,
+            self._repeat_losses[mode],
         )
         health = radio.links, is_reachable, pole_weights
         masks = compute_skip_masks(*health, layout.intersection_count, terms.upload_fraction, frame)

@@ -64,6 +64,7 @@ class Downlink:
         self._target_pole_ids: Sequence[int] = ()
         self._target_sessions: dict[int, PoleSession] = {}
         self._request_frames: dict[int, int] = {}  # by pole row
+        self._answered_frames: dict[int, int] = {}  # the requests that the previous grants served
         self._newest: FrameCollection | None = None
         self._rerouted_frame = NO_FRAME  # the newest whose plan changed the receivers
         self._long_tag_end_frame = 0
@@ -87,7 +88,7 @@ class Downlink:
         parts = self._list_new_boot_parts(collection, windows)
         if receivers[frame % len(receivers)] == self._node:
             parts += self._list_regular_parts(collection, previous, windows)
-        if self._request_frames:
+        if self._request_frames or self._answered_frames:
             parts += self._take_requested_parts(collection, windows)
         if parts and time_ns < collection.capture_ns + LATEST_CLOSE_NS:
             self._queue_parts(parts, collection.pole_ids)
@@ -158,8 +159,12 @@ class Downlink:
     def _take_requested_parts(
         self, collection: FrameCollection, windows: Sequence[Window]
     ) -> list[_Part]:
-        """Return the grants of windows, which cover collection, that poles have asked for."""
-        requests, self._request_frames = self._request_frames.items(), {}
+        """Return the grants of windows, which cover collection, that poles have asked for.
+
+        Each request is served twice, because a pole without a grant cannot ask again.
+        """
+        requests = (self._answered_frames | self._request_frames).items()
+        self._answered_frames, self._request_frames = self._request_frames, {}
         parts: list[_Part] = []
         for window in windows[:-1]:
             rows = [row for row, frame in requests if frame < window.frames.start]

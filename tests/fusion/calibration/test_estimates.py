@@ -328,7 +328,7 @@ def test_noisy_pole_gets_a_larger_variance():
 
 def test_surface_bias_is_estimated():
     for errors in measure_surface_share_errors():
-        assert abs(errors.mean()) <= 0.12
+        assert abs(errors).max() <= 0.1
 
 
 def test_field_of_view_is_estimated():

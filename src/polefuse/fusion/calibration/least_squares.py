@@ -32,6 +32,7 @@ from polefuse.fusion.calibration.state import (
     RANGE_OFFSET,
     RANGE_SCALE,
     SURFACE_SHARE,
+    VEHICLE_CATEGORY,
     X,
     Y,
 )
@@ -42,11 +43,14 @@ from polefuse.jit import internal_kernel, kernel
 _BIAS_PRIOR_COUNT: Final = 0.2  # the weight of zero in a mean over groups
 # The memory of the estimate, in independent pairs per pole. An empty road makes it forget nothing.
 _MEMORY_PAIR_COUNT: Final = 150.0
+# Two labels may be one detector's error, but a runner can also keep pace with a cyclist.
+_MIXED_PAIR_WEIGHT: Final = 0.02
 _DAMPING: Final = 0.2  # in units of the usual prior precision
 # The survey of a pole that is displaced by more than this means little, and damps its steps less.
 _REMOUNTED_M: Final = 1.8
 _MIN_DAMPING_SHARE: Final = 0.2
 _MIN_LATENCY_DAMPING_SHARE: Final = 0.02  # for a gross latency, which pedestrians show only weakly
+_SURFACE_DAMPING_SHARE: Final = 0.1  # Otherwise the range offset would explain a surface at first.
 _HALVING_LOG_ODDS: Final = 8.0  # the evidence of a movement that halves _REMOUNTED_M
 # After a longer step, the past pairs were probably mismatched, so the initial updates are repeated.
 _MAX_SETTLED_STEP_M: Final = 0.2
@@ -143,6 +147,8 @@ def _add_prior(system: Record, group: Record, estimate: Record, column: int) -> 
         damping = _DAMPING / USUAL_SIGMAS[column] ** 2
         if column == LATENCY:
             damping *= max(precision * USUAL_SIGMAS[column] ** 2, _MIN_LATENCY_DAMPING_SHARE)
+        if column == SURFACE_SHARE:
+            damping *= _SURFACE_DAMPING_SHARE
         if column <= HEADING:
             offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
             tolerance_m = _REMOUNTED_M / (1 + group.movement_log_odds[member] / _HALVING_LOG_ODDS)
@@ -229,6 +235,10 @@ def refine_estimate(
             speed_m_s = max(measure_speed(scene, row), measure_speed(scene, other))
             novelty = measure_novelty(speed_m_s, elapsed_s) + elapsed_s / INDEPENDENT_REST_S
             weight = probability * max(novelty, initial_weight)
+            categories = scene.categories[row], scene.categories[other]
+            is_mixed = categories[0] != categories[1] and max(categories) < VEHICLE_CATEGORY
+            if is_mixed and get_sighting(scene, group, sightings, row).has_label:
+                weight *= _MIXED_PAIR_WEIGHT
             _add_pair(scene, group, sightings, estimate, pair, weight)
             total_weight += weight
     if total_weight == 0:

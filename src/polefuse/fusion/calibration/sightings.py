@@ -54,7 +54,7 @@ def _describe_token(sighting: Record, token: Record, pole: Record, rotation: com
     category = CYCLIST_CATEGORY if is_cyclist else PEDESTRIAN_CATEGORY
     sighting.category = VEHICLE_CATEGORY if share > 0.5 else category
     sighting.velocity_m_s = token.radial_speed_m_s * sighting.direction
-    sighting.has_velocity = False
+    sighting.has_velocity, sighting.has_label = False, token.scatter_m2 > 0
     sighting.velocity_m2_s2 = _UNKNOWN_PEDESTRIAN_M2_S2 + share * _UNKNOWN_VEHICLE_M2_S2
     sighting.surface_m = _NOMINAL_PEDESTRIAN_SURFACE_M + share * _NOMINAL_VEHICLE_SURFACE_M
 

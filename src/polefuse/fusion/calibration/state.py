@@ -49,6 +49,7 @@ SIGHTING_DTYPE: Final = np.dtype(
         ("existence", np.float32),  # of its slot, or 0
         ("object_id", np.uint32),  # of its slot, if has_velocity
         ("category", np.int32),
+        ("has_label", np.bool_),  # its category is a detector's, and not a noisy feature's
         ("has_velocity", np.bool_),  # velocity_m_s is that of its slot
         ("is_likely", np.bool_),  # to be a road user, by its token or its slot
     ],

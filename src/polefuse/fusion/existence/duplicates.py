@@ -10,7 +10,11 @@ import numpy as np
 
 from polefuse.constants import BUS
 from polefuse.fusion.existence.bodies import Body, compare_bodies
-from polefuse.fusion.existence.sensors import get_bias_variance, get_detection_probability
+from polefuse.fusion.existence.sensors import (
+    get_bias_variance,
+    get_detection_probability,
+    get_second_box_probability,
+)
 from polefuse.fusion.existence.state import NO_VIEW, ModelState
 from polefuse.fusion.existence.views import find_view, get_position
 from polefuse.fusion.grid import find_neighbours
@@ -27,6 +31,7 @@ _RECENT_FRAMES: Final = 15
 # For this long, every image that lacks a new slot counts against it, with this share.
 _NEW_FRAMES: Final = 3
 _NEW_SINGLE_SHARE: Final = 0.5
+_SETTLED_FRAMES: Final = 12  # before that, a slot's velocity is mostly the noise of its tokens
 _MAX_AVERAGED_COUNT: Final = 8  # tokens, whose errors a slot's position averages
 _STRONGER_FACTOR: Final = 1.5  # of the hit rate, with which a slot outranks an older one
 # An image with both slots counts for two bodies beyond this share of their width, and fully from
@@ -63,8 +68,11 @@ def _compare_slots(workspace: Workspace, state: ModelState, index: int, other_in
     first, second = _get_body(state, slot, index), _get_body(state, other, other_index)
     difference_m_s = complex(slot.state[VX] - other.state[VX], slot.state[VY] - other.state[VY])
     variance_m2_s2 = 1 + 2 * (_sum_variances(slot, VX) + _sum_variances(other, VX))
+    belief = state.beliefs[index]
     log_odds = compare_bodies(first, second, other, 0.0, state.parameters[0])
-    return float(log_odds - abs(difference_m_s) ** 2 / variance_m2_s2)
+    age = count_frames(belief.birth_frame, belief.hit_frame) + 1
+    weight = min(age / _SETTLED_FRAMES, 1.0)
+    return float(log_odds - weight * abs(difference_m_s) ** 2 / variance_m2_s2)
 
 
 @internal_kernel
@@ -86,13 +94,19 @@ def _compare_images(workspace: Workspace, state: ModelState, index: int, other_i
             spacing_m = abs(view.position_m - other.position_m)
         weight = (spacing_m / width_m - _MIN_SPACING_SHARE) / _SPACING_SHARE_RANGE
         weight = min(max(weight, -1.0), 1.0)
-        evidence += parameters.joint_evidence * weight * view.hit * other.hit
+        sensor, category = state.sensors[view.sensor_row], state.beliefs[other_index].category
+        share = get_second_box_probability(sensor, category, parameters)
+        ratio = parameters.joint_weight * math.log(get_detection_probability(sensor) / share)
+        ratio = min(max(ratio, 0.0), parameters.max_joint_evidence)
+        ratio -= parameters.spacing_evidence * (1 - weight)
+        evidence += ratio * view.hit * other.hit
+        view.joint_count += view.hit * other.hit
         # A sensor that has long lacked one of the two may be unable to see it.
         age = max(count_frames(view.hit_frame, frame), count_frames(other.hit_frame, frame))
         single = view.hit * other.miss + view.miss * other.hit
         single *= 1.0 if age <= _RECENT_FRAMES else is_new * _NEW_SINGLE_SHARE
         # A sensor that misses much often has only one of two road users.
-        miss_probability = 1 - get_detection_probability(state.sensors[view.sensor_row])
+        miss_probability = 1 - get_detection_probability(sensor)
         ratio = -_SINGLE_WEIGHT * math.log(min(2 * miss_probability, _MAX_SINGLE_PROBABILITY))
         evidence -= single * min(ratio, parameters.single_evidence)
     return evidence

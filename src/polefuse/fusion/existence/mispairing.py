@@ -5,10 +5,9 @@ That happens in a queue with missed detections, and gives a velocity that no nei
 
 from typing import Final
 
-from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.existence.state import ModelState
 from polefuse.fusion.grid import find_neighbours
-from polefuse.fusion.slots import NO_CLASS, VX, VY, Record, X, Y, count_frames
+from polefuse.fusion.slots import NO_CLASS, VX, VY, X, Y, count_frames
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 
@@ -20,21 +19,11 @@ _QUEUE_RADIUS_M: Final = 10.0
 
 
 @internal_kernel
-def record_step(slot: Record, belief: Record, token: Record, frame: int) -> None:
-    """Record the velocity from the slot's first token to this one."""
-    interval_s = max(count_frames(belief.birth_frame, frame), 1) * FRAME_PERIOD_S
-    step_m = complex(token.x_m - slot.birth_xy_m[0], token.y_m - slot.birth_xy_m[1])
-    belief.step_m_s = step_m * (1 / interval_s)
-
-
-@internal_kernel
 def _contradicts_traffic(workspace: Workspace, state: ModelState, index: int) -> bool:
     """Return whether a slot is fast, and the vehicles around it are not."""
     slots, grid, has_neighbour = workspace.table.slots, workspace.grid, False
-    slot, belief = slots[index], state.beliefs[index]
+    slot = slots[index]
     velocity_m_s = complex(slot.state[VX], slot.state[VY])
-    if belief.token_count == 2 and slot.update_frame == workspace.table.counters[0].frame:
-        velocity_m_s = belief.step_m_s  # the filter has not applied the second token yet
     if abs(velocity_m_s) < _MIN_MISPAIRED_SPEED_M_S:
         return False
     count = find_neighbours(grid, slot.state[X], slot.state[Y], _QUEUE_RADIUS_M, 0.0)
@@ -45,7 +34,8 @@ def _contradicts_traffic(workspace: Workspace, state: ModelState, index: int) ->
             continue
         other_m_s = complex(other.state[VX], other.state[VY])
         difference_m_s = min(abs(velocity_m_s - other_m_s), abs(velocity_m_s + other_m_s))
-        if difference_m_s < abs(velocity_m_s) / 2 and other_belief.token_count > 2:
+        is_confirmed = other_belief.token_count > 2 and other.estimate.score >= 0.5
+        if difference_m_s < abs(velocity_m_s) / 2 and is_confirmed:
             return False
         has_neighbour |= abs(other_m_s) < _MIN_MISPAIRED_SPEED_M_S / 2
     return has_neighbour

@@ -11,8 +11,7 @@ from polefuse.fusion.existence.classes import (
     find_rival_class,
 )
 from polefuse.fusion.existence.duplicates import update_duplicate
-from polefuse.fusion.existence.mispairing import record_step
-from polefuse.fusion.existence.odds import add_coincidence, estimate_existence
+from polefuse.fusion.existence.odds import MIN_CLUTTER_LOG_ODDS, add_coincidence, estimate_existence
 from polefuse.fusion.existence.sensors import record_image, record_token
 from polefuse.fusion.existence.splits import check_split
 from polefuse.fusion.existence.state import ModelState
@@ -38,6 +37,23 @@ _VIEW_CHECK_FRAMES: Final = 4  # a slot's intersection or its sensors can change
 
 
 @internal_kernel
+def _inherit_history(state: ModelState, index: int, object_id: int, frame: int) -> None:
+    """Continue the belief of the seeded slot index from its history, if there is one."""
+    belief = state.beliefs[index]
+    for history in state.histories:
+        if history.age_s == 0:
+            return
+        if history.object_id == object_id:
+            belief.inherited_age_s, belief.clutter_log_odds = history.age_s, MIN_CLUTTER_LOG_ODDS
+            belief.corroboration = history.corroboration
+            belief.motion_evidence = history.motion_evidence
+            view = open_view(state, index, history.sensor_row, frame)
+            view.mean_log_odds, view.score_weight = history.mean_log_odds, history.score_weight
+            for power in range(2):
+                view.detection_counts[power] = history.detection_counts[power]
+
+
+@internal_kernel
 def _renew_beliefs(workspace: Workspace, state: ModelState) -> None:
     """End the beliefs of removed slots, and start those of new ones."""
     table = workspace.table
@@ -52,6 +68,8 @@ def _renew_beliefs(workspace: Workspace, state: ModelState) -> None:
             belief.is_active, slot.has_belief = True, 1
             belief.birth_frame = belief.hit_frame = slot.birth_frame
             belief.seed_class_index = slot.estimate.class_index if slot.seed_score > 0 else NO_CLASS
+            if slot.seed_score > 0:
+                _inherit_history(state, index, slot.object_id, table.counters[0].frame)
             if slot.seed_score >= 0.5:
                 belief.distinct_evidence = state.parameters[0].max_distinct_evidence
 
@@ -63,7 +81,6 @@ def _add_token(workspace: Workspace, state: ModelState, token: Record) -> None:
     view = open_view(state, index, token.pole_row * SENSORS_PER_POLE + token.sensor_index, frame)
     log_odds = token.objectness + table.parameters[0].object_log_odds
     add_coincidence(state, table.slots[index], belief, token)
-    record_step(table.slots[index], belief, token, frame)
     add_score(state, belief, view, log_odds, frame)
     add_position(view, table.slots[index], token)
     add_label(state, view, token, log_odds, frame)
@@ -115,7 +132,12 @@ def _update_beliefs(workspace: Workspace, state: ModelState, coverage: Coverage)
             is_stale = slot.hidden_class_index == slot.estimate.class_index
             if is_stale or slot.hidden_class_index == NO_CLASS:
                 slot.hidden_class_index = find_rival_class(slot, belief)
-    for index, belief in enumerate(beliefs):
+
+
+@internal_kernel
+def _update_scores(workspace: Workspace, state: ModelState) -> None:
+    table = workspace.table
+    for index, belief in enumerate(state.beliefs[: table.counters[0].slot_limit]):
         if belief.is_active:
             slot, original_index = table.slots[index], update_duplicate(workspace, state, index)
             estimate_existence(workspace, state, index)
@@ -128,5 +150,11 @@ def _update_beliefs(workspace: Workspace, state: ModelState, coverage: Coverage)
 
 @kernel
 def update_beliefs(reference: Reference, state: ModelState, coverage: Coverage) -> None:
-    """Set the class, the existence and the score of every slot."""
+    """Apply the frame's tokens and summaries, and set the class of every slot."""
     _update_beliefs(reference.value, state, coverage)
+
+
+@kernel
+def update_scores(reference: Reference, state: ModelState) -> None:
+    """Set the existence and the score of every slot, once the filter has applied its tokens."""
+    _update_scores(reference.value, state)

@@ -31,7 +31,8 @@ from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 
 _MAX_LOG_ODDS: Final = 30.0
-_CLUTTER_LOG_ODDS_RANGE: Final = (-20.0, 5.0)
+MIN_CLUTTER_LOG_ODDS: Final = -20.0
+_MAX_CLUTTER_LOG_ODDS: Final = 5.0
 _MIN_CLASS_RATIO: Final = 0.1
 _MIN_SHARED_SUPPORT: Final = 3.0
 # Noise can move a false source by this much plus two standard deviations, or give it a velocity
@@ -49,6 +50,13 @@ _HIDDEN_EXISTENCE: Final = 0.03
 @internal_kernel
 def _convert_to_odds(log_odds: float) -> float:
     return math.exp(min(log_odds, _MAX_LOG_ODDS))
+
+
+@internal_kernel
+def _get_lifetime_s(belief: Record) -> float:
+    """Return the time from the slot's first hit to its newest, under any owner."""
+    frame_count = count_frames(belief.birth_frame, belief.hit_frame)
+    return float(belief.inherited_age_s + frame_count * FRAME_PERIOD_S)
 
 
 @internal_kernel
@@ -72,9 +80,8 @@ def add_coincidence(state: ModelState, slot: Record, belief: Record, token: Reco
     # After misses, the token may also be clutter where a road user has left.
     departure_odds = parameters.departure_odds * (1 - math.exp(-belief.departure_evidence))
     belief.clutter_log_odds = math.log(math.exp(belief.clutter_log_odds) + departure_odds)
-    lowest, highest = _CLUTTER_LOG_ODDS_RANGE
-    log_odds = min(belief.clutter_log_odds, highest) + min(math.log(ratio), 0.0)
-    belief.clutter_log_odds = max(log_odds, lowest)
+    log_odds = min(belief.clutter_log_odds, _MAX_CLUTTER_LOG_ODDS) + min(math.log(ratio), 0.0)
+    belief.clutter_log_odds = max(log_odds, MIN_CLUTTER_LOG_ODDS)
 
 
 @internal_kernel
@@ -121,9 +128,8 @@ def _compute_brief_odds(state: ModelState, belief: Record, owner: Record) -> flo
     clutter_odds = _convert_to_odds(belief.clutter_log_odds + max(evidence, belief.miss_evidence))
     birth_rate = parameters.standing_birth_rate
     birth_rate += get_initial_birth_rate(sensor, parameters) / parameters.transient_lifetime_s
-    age_s = count_frames(belief.birth_frame, belief.hit_frame) * FRAME_PERIOD_S
     evidence -= belief.corroboration + belief.motion_evidence
-    ratio = _convert_to_odds(evidence - age_s / parameters.transient_lifetime_s)
+    ratio = _convert_to_odds(evidence - _get_lifetime_s(belief) / parameters.transient_lifetime_s)
     return float(clutter_odds + ratio * get_transient_rate(sensor, parameters) / birth_rate)
 
 
@@ -147,7 +153,9 @@ def _compute_shared_odds(state: ModelState, index: int) -> float:
     belief, parameters, evidence = state.beliefs[index], state.parameters[0], -_MAX_LOG_ODDS
     for view_index, view in enumerate(state.views[index, : belief.view_count]):
         if view.support >= _MIN_SHARED_SUPPORT or view_index == belief.owner_index:
-            threshold = parameters.shared_threshold + _compute_threshold_shift(state, belief, view)
+            share = _compute_threshold_shift(state, belief, view) / parameters.max_threshold_shift
+            threshold = parameters.shared_threshold
+            threshold += share * (parameters.max_threshold_shift - threshold)
             evidence = max(evidence, _weigh_score(view, threshold, parameters))
     motion_share = belief.motion_evidence / parameters.max_motion_evidence
     return _convert_to_odds(-evidence - parameters.shared_motion_evidence * motion_share)
@@ -164,7 +172,7 @@ def _compute_false_odds(state: ModelState, slot: Record, index: int, frame: int)
             _update_motion(state, slot, belief, owner)
         odds = _compute_brief_odds(state, belief, owner) + _compute_shared_odds(state, index)
         odds += _compute_permanent_odds(state, belief, owner)
-    if belief.seed_class_index != NO_CLASS:
+    if belief.seed_class_index != NO_CLASS and belief.inherited_age_s == 0:
         # The previous owner's conclusion stands until this one has evidence of its own.
         age_s = count_frames(belief.birth_frame, frame) * FRAME_PERIOD_S
         weight = math.exp(-age_s / state.parameters[0].seed_time_s)
@@ -179,7 +187,10 @@ def estimate_existence(workspace: Workspace, state: ModelState, index: int) -> N
     belief, parameters, estimate = state.beliefs[index], state.parameters[0], slot.estimate
     odds = _compute_false_odds(state, slot, index, frame)
     odds += _convert_to_odds(belief.duplicate_log_odds)
-    departure_odds = parameters.departure_odds + parameters.false_departure_share * odds
+    # A source that has lasted seldom ends in a given image.
+    departure_odds = parameters.false_departure_share * odds
+    departure_odds /= 1 + (_get_lifetime_s(belief) / parameters.source_lifetime_s) ** 2
+    departure_odds += parameters.departure_odds
     departure_odds += _convert_to_odds(belief.clutter_log_odds) * (belief.token_count > 0)
     departure_odds *= _convert_to_odds(belief.departure_evidence) - 1
     belief.real_probability = 1 / (1 + odds + departure_odds)

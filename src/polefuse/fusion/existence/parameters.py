@@ -31,6 +31,8 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     prior_false_log_odds: LogOdds = -0.7
     prior_false_weight: Positive = 3.0
     prior_bias_m: Positive = 0.05
+    prior_second_box_share: Positive = 0.04
+    prior_box_count: Positive = 60.0  # the weight of that share
 
     # A view's mean score covers at most score_memory independent tokens. Averaging removes neither
     # object_variance nor object_variance_share of the sensor's variance.
@@ -52,7 +54,7 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     score_shrinkage: Positive = 0.5  # in tokens
     threshold_margin: Positive = 0.8
     shared_threshold: LogOdds = -0.75
-    # Both thresholds rise by up to max_threshold_shift for a sensor that has had several times
+    # Both thresholds rise to at most max_threshold_shift for a sensor that has had several times
     # threshold_false_count false detections, from about threshold_miss_evidence.
     max_threshold_shift: Positive = 0.6
     threshold_false_count: Positive = 8.0
@@ -80,6 +82,7 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     # That a road user has left, before its misses; a false source ends sooner.
     departure_odds: Positive = 0.0025
     false_departure_share: Positive = 0.4
+    source_lifetime_s: Positive = 4.0  # at which that share has halved
     departure_rate: Positive = 6.0  # the most evidence per second from one sensor's misses
     coasting_distance_m: Positive = 2.3  # a missed slot with this uncertainty has half its score
 
@@ -101,7 +104,10 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     axis_sigma_rad: Positive = 0.1
     filter_variance_share: Positive = 0.02
     # For two bodies, from an image with both slots, or a frame in which they are clearly apart.
-    joint_evidence: Positive = 2.0
+    # The first is joint_weight times a log-likelihood ratio, less up to twice spacing_evidence.
+    joint_weight: Positive = 0.7
+    max_joint_evidence: Positive = 3.0
+    spacing_evidence: Positive = 2.0
     separate_evidence: Positive = 0.5
     single_evidence: Positive = 0.7  # for one body, from an image with one of the slots
     min_distinct_evidence: LogOdds = -3.0

@@ -28,6 +28,7 @@ _MAX_SCORE_WEIGHT: Final = 500.0
 _TAIL_DENSITY: Final = 0.2  # of the log-odds of a road user that looks unlike the others
 _PRIOR_REPEAT_COUNTS: Final = (17.0, 20.0)
 _MAX_REPEAT_COUNT: Final = 1000.0
+_MAX_BOX_COUNT: Final = 2000.0
 _MAX_DETECTION_PROBABILITY: Final = 0.95
 _PRIOR_BIAS_WEIGHT: Final = 2.0
 _MAX_BIAS_WEIGHT: Final = 100.0
@@ -166,6 +167,21 @@ def get_detection_probability(sensor: Record) -> float:
     hit_count = sensor.repeat_counts[1] + _PRIOR_REPEAT_COUNTS[0]
     probability = hit_count / (sensor.repeat_counts[0] + _PRIOR_REPEAT_COUNTS[1])
     return float(min(probability, _MAX_DETECTION_PROBABILITY))
+
+
+@internal_kernel
+def record_boxes(sensor: Record, category: int, first_count: float, second_count: float) -> None:
+    """Record boxes that were a road user's first in their image, and boxes that were its second."""
+    counts = sensor.second_box_counts[category]
+    retention = 1 - first_count / _MAX_BOX_COUNT
+    counts[0], counts[1] = retention * counts[0] + first_count, retention * counts[1] + second_count
+
+
+@internal_kernel
+def get_second_box_probability(sensor: Record, category: int, parameters: Record) -> float:
+    """Return the probability that an image with a road user has another box of it."""
+    counts, weight = sensor.second_box_counts[category], parameters.prior_box_count
+    return float((counts[1] + weight * parameters.prior_second_box_share) / (counts[0] + weight))
 
 
 @internal_kernel

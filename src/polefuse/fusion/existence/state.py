@@ -13,6 +13,8 @@ NO_VIEW: Final = -1
 NO_TOKEN: Final = -1
 RANGE_BIN_COUNT: Final = 8
 CATEGORY_COUNT: Final = 2  # motor vehicles, and other road users
+BELIEF_HISTORY_FIELDS: Final = ("corroboration", "motion_evidence")
+VIEW_HISTORY_FIELDS: Final = ("mean_log_odds", "score_weight", "detection_counts")
 
 # What has been learned about one sensor. Every sum decays, and is 0 after a start.
 SENSOR_DTYPE: Final = np.dtype(
@@ -35,6 +37,7 @@ SENSOR_DTYPE: Final = np.dtype(
         ("bias_moments", np.float32, 2),  # weight and sum of its squared persistent errors
         # Pairs are the opportunities for a hit, and the hits.
         ("repeat_counts", np.float32, 2),  # in the image after a hit
+        ("second_box_counts", np.float32, (CATEGORY_COUNT, 2)),  # beside a hit
         ("total_counts", np.float32, (CATEGORY_COUNT, 2)),
         ("bearing_counts", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT, 2)),
         ("cell_counts", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT, RANGE_BIN_COUNT, 2)),
@@ -53,6 +56,7 @@ VIEW_DTYPE: Final = np.dtype(
         *((name, np.float32) for name in ("hit", "miss")),
         ("missed_count", np.float32),  # images since hit_frame
         ("detection_counts", np.float32, 2),  # its images up to hit_frame, and their hits
+        ("joint_count", np.float32),  # its images with both the slot and a possible original
         ("mean_log_odds", np.float32),  # of its tokens
         ("score_weight", np.float32),  # the independent tokens in that mean
         ("support", np.float32),  # evidence that it follows the slot, and did not hit it by chance
@@ -73,6 +77,7 @@ BELIEF_DTYPE: Final = np.dtype(
         ("contradicts_traffic", np.bool_),  # its first steps have
         ("view_count", np.int32),
         ("birth_frame", np.int32),
+        ("inherited_age_s", np.float32),  # from a history, before birth_frame
         ("hit_frame", np.int32),  # the newest of its views'
         ("token_count", np.int32),
         ("owner_index", np.int32),  # the view with the most support
@@ -85,13 +90,23 @@ BELIEF_DTYPE: Final = np.dtype(
         ("duplicate_log_odds", np.float32),
         ("peak_duplicate_probability", np.float32),
         ("seed_class_index", np.int32),  # NO_CLASS unless another owner has published it
-        ("step_m_s", np.complex64),  # from its first token to its newest
         ("category", np.int32),  # 0 for a motor vehicle, and otherwise 1
         ("label_counts", np.float32, CLASS_COUNT),  # of its cameras' recent likely tokens
         ("miss_evidence", np.float32),  # of all views but the owner
         ("real_probability", np.float32),
     ],
     align=True,
+)
+
+# What a previous owner knew of a standing slot, beyond its published object.
+HISTORY_DTYPE: Final = np.dtype(
+    [
+        ("object_id", np.uint32),
+        ("sensor_row", np.int32),  # of its owner view
+        ("age_s", np.float32),  # 0 in the rows after the last history
+        *((name, BELIEF_DTYPE[name]) for name in BELIEF_HISTORY_FIELDS),
+        *((name, VIEW_DTYPE[name]) for name in VIEW_HISTORY_FIELDS),
+    ]
 )
 
 
@@ -101,6 +116,7 @@ class ModelState(NamedTuple):
     sensors: RecordArray  # [pole * SENSORS_PER_POLE + sensor] of SENSOR_DTYPE
     beliefs: RecordArray  # [slot] of BELIEF_DTYPE
     views: RecordArray  # [slot, MAX_VIEWS] of VIEW_DTYPE
+    histories: RecordArray  # [slot count] of HISTORY_DTYPE, in no order
     parameters: RecordArray  # [1]
 
 
@@ -112,5 +128,6 @@ def allocate_state(pole_count: int, slot_count: int, parameters: RecordArray) ->
         sensors,
         np.zeros(slot_count, BELIEF_DTYPE),
         np.zeros((slot_count, MAX_VIEWS), VIEW_DTYPE),
+        np.zeros(slot_count, HISTORY_DTYPE),
         parameters,
     )

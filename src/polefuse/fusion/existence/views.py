@@ -8,6 +8,7 @@ from polefuse.fusion.existence.sensors import (
     add_sample,
     get_detection_probability,
     get_real_mean,
+    record_boxes,
     record_repeat,
     record_score,
 )
@@ -35,10 +36,11 @@ _STANDING_SEED_FACTOR: Final = 0.4
 _SEED_FACTOR: Final = 2.0
 _MAX_CLUTTER_TOKEN_COUNT: Final = 2
 _MAX_FALSE_SCORE_WEIGHT: Final = 3.0  # of one slot
+_MAX_SECOND_BOX_COUNT: Final = 10.0  # of one slot
 _HIT_RATE_TIME_S: Final = 2.0
 # A view's own detection probability: the weight of its sensor's, the most images that it covers,
 # and the longest run of misses that counts. A longer one is an occlusion.
-_PRIOR_DETECTION_COUNT: Final = 10.0
+_PRIOR_DETECTION_COUNT: Final = 5.0
 _MAX_DETECTION_COUNT: Final = 100.0
 _MAX_RECOVERED_COUNT: Final = 20.0
 
@@ -178,7 +180,8 @@ def _get_view_detection_probability(sensor: Record, view: Record) -> float:
     """Return the sensor's detection probability, or a lower one if it often misses this slot."""
     prior = get_detection_probability(sensor)
     hit_count = view.detection_counts[1] + _PRIOR_DETECTION_COUNT * prior
-    return float(min(hit_count / (view.detection_counts[0] + _PRIOR_DETECTION_COUNT), prior))
+    image_count = view.detection_counts[0] + view.missed_count + _PRIOR_DETECTION_COUNT
+    return float(min(hit_count / image_count, prior))
 
 
 @internal_kernel
@@ -201,6 +204,7 @@ def update_views(workspace: Workspace, state: ModelState, index: int, coverage: 
             evidence = min(evidence, parameters.departure_rate * sensor.period_s)
             departure_evidence += view.miss * evidence
             recent_count += 1
+        record_boxes(sensor, belief.category, view.hit * belief.real_probability, 0.0)
         view.missed_count += view.miss
         if view.hit and view.score_weight > 1:
             _record_hit(view)
@@ -228,11 +232,15 @@ def update_views(workspace: Workspace, state: ModelState, index: int, coverage: 
 
 @internal_kernel
 def learn_from_removal(state: ModelState, index: int) -> None:
-    """Count a removed slot as false for its sensor, if nothing but that sensor's hits backed it."""
+    """Count a removed slot as second boxes, or as false if only one sensor's hits backed it."""
     belief, parameters = state.beliefs[index], state.parameters[0]
     view = state.views[index, belief.owner_index]
     if belief.token_count == 0 or belief.seed_class_index != NO_CLASS:
         return
+    probability = 1 / (1 + math.exp(-belief.duplicate_log_odds))
+    for other in state.views[index, : belief.view_count]:
+        count = probability * min(other.joint_count, _MAX_SECOND_BOX_COUNT)
+        record_boxes(state.sensors[other.sensor_row], belief.category, 0.0, count)
     sensor = state.sensors[view.sensor_row]
     weight = 1 - math.exp(-belief.departure_evidence)  # a silent pole shows no end
     weight *= math.exp(-max(belief.corroboration - parameters.hit_support, 0.0))

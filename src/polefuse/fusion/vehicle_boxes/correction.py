@@ -37,7 +37,7 @@ _MAX_PARTIAL_LENGTH_SHARE: Final = 0.7
 # A delay lasts for many images, which the filter would otherwise average.
 _JITTER_VARIANCE_FACTOR: Final = 4.0
 # The pole sends a dimension that its detector lacks as the typical one of the class.
-_TYPICAL_LOG_RATIO: Final = 0.03
+_TYPICAL_LOG_RATIO: Final = 0.07  # which covers the quantization
 _UNUSUAL_LOG_RATIO: Final = 0.15
 
 
@@ -84,13 +84,17 @@ def _correct_box(
 def _remove_placeholder(
     box: Record, measurements: Measurements, size_variances: NDArray[np.float32]
 ) -> None:
-    """Ignore a typical dimension beside an unusual one. A true one agrees with the prior."""
+    """Ignore a typical width, and a typical length beside an unusual width.
+
+    The pole may have filled it in. A measured one agrees with the prior, so little is lost.
+    """
     row, typical_m = box.batch_row, box.typical_size_m
     size_m = measurements.size_m[row]
     ratios = abs(math.log(size_m[0] / typical_m.real)), abs(math.log(size_m[1] / typical_m.imag))
-    for axis in range(2):
-        if ratios[axis] < _TYPICAL_LOG_RATIO and ratios[1 - axis] > _UNUSUAL_LOG_RATIO:
-            size_variances[row, axis] = math.inf
+    if ratios[0] < _TYPICAL_LOG_RATIO and ratios[1] > _UNUSUAL_LOG_RATIO:
+        size_variances[row, 0] = math.inf
+    if ratios[1] < _TYPICAL_LOG_RATIO:
+        size_variances[row, 1] = math.inf
 
 
 @kernel
