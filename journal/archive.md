@@ -43,3 +43,22 @@ searches. One replica's word is not enough, because it may have an empty disk.
 the page checksums and lets the error name the file. Counts are a dense matrix, for which NumPy needs less code than SQL. DuckDB sorts and
 formats conflicts, spilling to disk. It is a base dependency (66 MB), because `polefuse up` must show conflicts without set-up, and it is
 imported only by that one function.
+
+## Speed and memory
+
+| Change | Before | After |
+|---|--:|--:|
+| Decoder: several values per load, and one store per field instead of one per byte | 181,000 results/s | 301,000 |
+| A month's 15-minute counts as CSV: one `take` of four pieces per line, instead of joining five columns | 16 s on one core | 5 s on two |
+| The worst 1,000 conflicts of 13,500 intersections: one threshold for all sectors, not one each | 42 s | 14 s |
+| Totals of 13,500: cached labels, and a hash look-up of intersections | 47 s | 30 s |
+| Archiver: one analysis thread, not two | 640 MB | 520 MB |
+| Arrow on the system allocator, and two readers instead of three | 520 MB | no gain alone |
+| A fixed `mmap` threshold of 1 MiB; a single arena gave 493 MB, and no huge pages 461 MB | 530 MB | 435 MB, for 10% more CPU time |
+
+Only decoding reaches 200,000 results/s. A sector's minute of 15,000 results takes 300 ms in all: 60 for episodes, 50 to decode, 46 for Parquet,
+21 to sort tracks, and no other step above 20. At 6% of a core for 200 intersections, nothing further was tried.
+
+`export` cannot reach it with its released schema. A result has about 660 values, and Arrow's writer needs 181 ms per 15,000 results with neither
+dictionary nor compression (83,000 a second, at 3.8 KB each), and 336 ms with both (0.45 KB). A single intersection is slower still per result, because a
+stored outcome holds its whole sector.

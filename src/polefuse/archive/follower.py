@@ -31,17 +31,25 @@ from polefuse.config.topology import Topology
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_S, SECOND_NS
 from polefuse.logs import log_error, log_info, log_warning
 from polefuse.maps.geojson import parse_site_map
+from polefuse.precompilation import CompilationJob, load_kernels
 
 Value = TypeVar("Value")
 
 _TOPOLOGY_INTERVAL_S, _MAP_INTERVAL_S = 20.0, 600.0
 _MIN_RETRY_INTERVAL_S, _MAX_RETRY_INTERVAL_S = 0.25, 5.0
 _POLL_INTERVAL_S: Final = 0.25
+_COMPILATION_S: Final = 30
 # This bounds the memory, as does the single thread: a sector's minute takes 8 MB as read, and
 # 150 MB while it is analysed.
 _MAX_READER_COUNT: Final = 2
 _REFUSED_STATUSES: Final = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
 _ERROR_CAUSES: Final = ("site", "store")
+
+
+def _load_archive_kernels() -> None:
+    """Compile in a child if the cache lacks them, since the compiler's memory is never freed."""
+    job = CompilationJob(compile_archive_kernels, _COMPILATION_S)
+    load_kernels(compile_archive_kernels, [job], lambda _: log_info("compiling_kernels"))
 
 
 class Shard(NamedTuple):
@@ -111,7 +119,7 @@ class SiteFollower(Collector):
         name, first_frame = self._topology.name, self._topology.first_frame
         await self._call_in_thread(create_archive, self._store, name, first_frame)
         log_info("archive_opened", location=self._store.location, site=name)
-        await self._call_in_thread(compile_archive_kernels)
+        await self._call_in_thread(_load_archive_kernels)
         await self._retry_action(None, self._update_site)
         tasks: set[asyncio.Task[None]] = set()
         try:

@@ -18,6 +18,7 @@ from polefuse.cli.server_addresses import parse_address
 from polefuse.client import Client
 from polefuse.errors import InputError
 from polefuse.logs import configure_logging
+from polefuse.server.runtime.heap import map_large_blocks
 
 _DEFAULT_METRICS_PORT: Final = 7391
 _NICENESS: Final = 10
@@ -64,7 +65,8 @@ def run_command(
         except OSError as error:
             raise InputError(f"--listen {listen}: {error.strerror}") from None
     configure_logging(logging.StreamHandler())
-    # Arrow's own allocator would keep 80 MB that NumPy cannot reuse.
+    # The allocators would otherwise keep 100 MB of freed arrays. See journal/archive.md.
+    map_large_blocks()
     pa.set_memory_pool(pa.system_memory_pool())
     os.nice(_NICENESS)  # The host may also run a node.
 

@@ -4,9 +4,11 @@ from typing import Annotated
 
 import typer
 
+from polefuse.archive.writer import compile_archive_kernels
 from polefuse.codec.bundle import BUILT_IN_NAMES, load_bundle
 from polefuse.errors import InputError
 from polefuse.jit import is_cache_writable
+from polefuse.precompilation import compile_in_background
 from polefuse.server.runtime.compilation import load_node_kernels
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
@@ -25,7 +27,8 @@ def run_command(
         )
     with ProgressDisplay() as progress:
         if simulator:
-            prepare_scenario(Scenario(), progress)
+            with compile_in_background([compile_archive_kernels]):
+                prepare_scenario(Scenario(), progress)
         else:
             load_node_kernels(
                 load_bundle(BUILT_IN_NAMES[0]),

@@ -14,7 +14,7 @@ from typing import Final
 
 _LIBC: Final = ctypes.CDLL(None)
 _IS_GLIBC: Final = hasattr(_LIBC, "gnu_get_libc_version")
-_M_ARENA_MAX: Final = -8
+_M_MMAP_THRESHOLD, _M_ARENA_MAX = -3, -8
 _MADV_COLLAPSE: Final = 25
 _HUGE_PAGE_BYTES: Final = 2 << 20
 _HUGE_PAGE_SETTING: Final = Path("/sys/kernel/mm/transparent_hugepage/enabled")
@@ -26,6 +26,12 @@ def use_single_arena() -> None:
     """Make the threads that start later share one heap; under the GIL they do not contend."""
     if _IS_GLIBC:
         _LIBC.mallopt(_M_ARENA_MAX, 1)
+
+
+def map_large_blocks() -> None:
+    """Make malloc return each freed block from 1 MiB to the kernel, at the cost of page faults."""
+    if _IS_GLIBC:
+        _LIBC.mallopt(_M_MMAP_THRESHOLD, 1 << 20)
 
 
 def _list_private_huge_pages() -> Iterator[int]:

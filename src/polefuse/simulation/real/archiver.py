@@ -21,7 +21,7 @@ from polefuse.logs import configure_logging
 from polefuse.server.dashboard.endpoints import STUDIES_URL_VARIABLE
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
 from polefuse.simulation.real.ports import LOOPBACK_HOST, reserve_ports
-from polefuse.simulation.real.watchdog import Watchdog
+from polefuse.simulation.real.watchdog import Watchdog, signal_group
 
 _NICENESS: Final = 10
 # The time that the last minute may take: after a run, and after an interruption.
@@ -78,7 +78,7 @@ def run_archiver(
         process.terminate()
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(_STOP_TIMEOUT_S)
-        process.kill()
+        signal_group(process.pid, signal.SIGKILL)
         watchdog.unregister_group(process.pid)
         if process.wait():
             report(f"The archive may lack the last frames; see {directory.archiver_log_path}")
