@@ -28,9 +28,9 @@ def play_failover(cost_factor, dead_node, delay_frames, slowdown):
         workers.kill_node(dead_node)
         workers.workers[0].cost_factor *= slowdown
         loads = [workers.clusters[0].worker_loads[worker.node] for worker in workers.workers]
-        previous_busy_ns = sum(load.busy_ns for load in loads)
+        previous_busy_ns = sum(load.meter.busy_ns for load in loads)
         frames = workers.run_frames(OBSERVED_FRAME_COUNT)
-        busy_ns = sum(load.busy_ns for load in loads) - previous_busy_ns
+        busy_ns = sum(load.meter.busy_ns for load in loads) - previous_busy_ns
         workers.run_frames(8)
     frames = range(frames.start - 2, frames.stop)
     latencies_ns = [

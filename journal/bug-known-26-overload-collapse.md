@@ -30,7 +30,7 @@ of the first 4 s at a cost factor of 1.5, where they had served every frame.
 
 ## Ranges of abstains
 
-This attempt is `experiments/suspended_ranges.patch`, which `git apply` takes. It is not in the product, because it trades late outcomes for wrong answers:
+This attempt is `experiments/suspended_ranges.patch`, which applies to the source of its time. It is not in the product, because it trades late outcomes for wrong answers:
 
 - A tester model found that a node which rejoins during a range serves abstains up to 0.9 s before their capture. Reads should be bounded by the capture time.
 - Once, after repeated power failures, a replay waited 40 s for one undelivered frame. The cause is unknown.

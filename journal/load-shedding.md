@@ -1,7 +1,7 @@
 # Load shedding
 
-[One controller](#one-controller) and [the last section](#shed-frames-share-a-commit) describe the current
-design. The sections before them led there.
+[One controller](#one-controller) and [the last section](#shed-frames-share-a-commit) describe the design
+of 0.3.0. The sections before them led there. [Its successor](load-controller.md) keeps the levels and the shed frames.
 
 ## Problem
 

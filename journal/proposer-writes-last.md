@@ -33,5 +33,5 @@ A volume of 0.1.0 has no proofs, so its last 11 frames were not imported. `impor
 - `check_rereads` excused any of the three frames before the failure. It now excuses none unless the scenario has distant nodes, and then only the last, with those received within 65 ms before it.
 - The planted fault "a lone vote is adopted" took 235 schedules to show and then 583, so a script now shows it. The search for "trust in local files" starts 0.6 s later, since its window moved with the timing.
 - Two tests had assumed that node 1 is the usual voter, which the first frame decides at random. They now accept either node.
-- `test_survivor_that_loses_a_third_of_its_cpu_time_makes_nothing_late` now fails, and is an expected failure. Its workers are too busy to hold votes, but its warm-up differs. Of 12 neighbouring kill times, 6 were late before and 9 are now. The expected failure `saturated_servers` passes by the same chance.
+- `test_survivor_that_loses_a_third_of_its_cpu_time_makes_nothing_late` then failed, until [the new load controller](load-controller.md). Its workers are too busy to hold votes, but its warm-up differs. Of 12 neighbouring kill times, 6 were late before and 9 afterwards. The expected failure `saturated_servers` passed by the same chance.
 - The changed timing also changes what the regression seeds play. They still pass, but we did not check that each still reaches its case.

@@ -12,7 +12,7 @@ class LoadDriver:
     def run_frame(self, utilization, latencies_ms=(90,), is_own=True):
         self.now_ns += FRAME_PERIOD_NS
         for latency_ms in latencies_ms:
-            self.load.record_latency(latency_ms * MILLISECOND_NS, is_own)
+            self.load.record_decision(latency_ms * MILLISECOND_NS, 0 if is_own else None)
         self.load.record_work(self.now_ns - round(utilization * FRAME_PERIOD_NS), self.now_ns)
         return self.load.level
 
@@ -113,4 +113,20 @@ def test_gap_is_a_pause_unless_the_worker_was_runnable(gap_ms, runnable_share, i
     start_ns, stop_ns = 1000 * MILLISECOND_NS, (1000 + gap_ms) * MILLISECOND_NS
     load.record_work(start_ns, start_ns)
     load.record_work(start_ns, stop_ns)
-    assert (load.find_pause_ns(stop_ns) == (start_ns, stop_ns)) == is_pause
+    assert (load.meter.find_pause_ns(stop_ns) == (start_ns, stop_ns)) == is_pause
+
+
+@pytest.mark.parametrize(("cpu_share", "lacks_cpu"), [(0.35, True), (0.85, False)])
+def test_worker_lacks_cpu_only_if_its_busy_time_is_not_its_own(cpu_share, lacks_cpu):
+    driver = LoadDriver()
+    driver.load = WorkerLoad(read_cpu_ns=lambda: round(cpu_share * driver.now_ns))
+    driver.run_frames([0.95] * 4)
+    assert driver.load.lacks_cpu == lacks_cpu
+
+
+@pytest.mark.parametrize(("gap_ms", "timeout_ms"), [(10, 50), (100, 200), (500, 400)])
+def test_peer_has_failed_after_twice_its_usual_silence(gap_ms, timeout_ms):
+    load, gap_ns = WorkerLoad(), gap_ms * MILLISECOND_NS
+    for index in range(5):
+        load.record_message(1, index * gap_ns)
+    assert load.find_failure_ns(1) == 4 * gap_ns + timeout_ms * MILLISECOND_NS

@@ -7,7 +7,6 @@ from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
-from tests.support.known_issues import mark_known_issue
 from tests.support.pole.detectors import Detector, DetectorCluster, list_pedestrians
 from tests.support.sector.ownership import assert_fresh_results, run_overload
 from tests.support.sector_cluster import (
@@ -316,12 +315,6 @@ def list_full_frames_after_thinning():
     return is_full
 
 
-def test_thinned_sector_moves_to_a_member_with_idle_cpu():
-    is_full = list_full_frames_after_thinning()
-    assert any(all(is_full[start : start + 20]) for start in range(41)) and sum(is_full) >= 30
-
-
-@mark_known_issue("a member whose timers lag costs uploads every few seconds")
 def test_lagging_standby_costs_no_uploads():
     assert all(list_full_frames_after_thinning())
 

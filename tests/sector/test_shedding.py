@@ -1,4 +1,5 @@
 import itertools
+from functools import partial
 
 import pytest
 
@@ -9,7 +10,6 @@ from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.sector.shedding import is_frame_served
 from polefuse.wire.drops import DropReason
-from tests.support.known_issues import mark_known_issue
 from tests.support.sector.shared_workers import SharedWorkers
 from tests.support.sector.shedding import collect_reasons, pause_two_nodes
 from tests.support.sector_cluster import start_cluster
@@ -24,13 +24,16 @@ def test_every_sector_gets_its_count_of_any_twelve_frames(served_count, phase_ms
     assert all(map(max, flags, flags[1:])) == (served_count >= 6)
 
 
+def set_shares(load, frame_share, *_):
+    load.frame_share = load.planned_share = frame_share
+    load._frame_shares.append(frame_share)
+
+
 def run_at_frame_share(cluster, frame_share, frame_count):
-    outcomes = []
-    for _ in range(10 * frame_count):
-        for load in cluster.worker_loads.values():
-            load.frame_share, load._step_count = frame_share, 1
-        outcomes += cluster.run_frames(0.1)
-    return outcomes
+    for load in cluster.worker_loads.values():
+        load._update_shares = partial(set_shares, load, frame_share)
+        load._update_shares()
+    return cluster.run_frames(frame_count)
 
 
 @pytest.mark.parametrize("served_count", [0, 3, 6, 9])
@@ -111,7 +114,7 @@ def test_busy_standby_makes_the_owner_grant_less():
 # A cost factor of 1.65 saturates three workers, and 1.35 saturates two.
 @pytest.mark.parametrize(
     ("cost_factor", "dead_nodes", "min_result_share"),
-    [(2.0, (), 0.55), (2.6, (), 0.2), (1.7, (0,), 0.6)],
+    [(2.0, (), 0.65), (2.6, (), 0.25), (1.7, (0,), 0.65)],
 )
 def test_overloaded_workers_abstain_on_time_for_the_excess(
     cost_factor, dead_nodes, min_result_share
@@ -129,10 +132,24 @@ def test_overloaded_workers_abstain_on_time_for_the_excess(
     assert workers.compute_outcome_shares(recovered_frames).keys() == {"result"}
 
 
-@mark_known_issue("half of the neighbouring kill times make a frame late")
 def test_survivor_that_loses_a_third_of_its_cpu_time_makes_nothing_late():
     for node in range(3):
         assert max(play_failover(1.0, node, 0, slowdown=1.5)[0]) <= DEADLINE_NS
+
+
+@pytest.mark.parametrize("node", range(3))
+def test_node_that_loses_most_of_its_cpu_time_is_avoided_until_it_has_it_again(node):
+    workers = SharedWorkers()
+    workers.set_cost_factor(1.1)
+    workers.run_frames(30)
+    workers.workers[node].stolen_share = 0.6
+    frames = workers.run_frames(40)
+    statuses = [cluster.get_status((node + 1) % 3) for cluster in workers.clusters]
+    assert not any(node in (item.replica.owner_node, *item.receivers) for item in statuses)
+    workers.workers[node].stolen_share = 0
+    later_frames = workers.run_frames(80)
+    assert workers.compute_outcome_shares([*frames, *later_frames[:-3]]).keys() == {"result"}
+    assert [cluster.owner_node for cluster in workers.clusters].count(node) == 2
 
 
 def test_overload_of_connected_nodes_is_not_saved_as_an_outage():

@@ -6,7 +6,7 @@ from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.consensus.ownership import Ownership
 from polefuse.replication.history.retention import Retention
 from polefuse.replication.limits import LIVE_FRAMES
-from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.membership.reconfiguration import Reconfigurer
@@ -46,7 +46,7 @@ class Heartbeats:
         self._losses = losses
         self._epoch_log = epoch_log
         self._retention = retention
-        self._was_busy = False  # in the latest summary
+        self._was_busy = self._lacked_cpu = False  # in the latest summary
 
     @property
     def is_ready(self) -> bool:
@@ -57,7 +57,7 @@ class Heartbeats:
     def send_heartbeats(self) -> None:
         """Send the summary to all contacts, each with an echo of its latest heartbeat."""
         summary = self._build_summary()
-        self._was_busy = summary.health.is_busy
+        self._was_busy, self._lacked_cpu = summary.health.is_busy, summary.health.lacks_cpu
         for node in self._membership.list_contacts():
             echo = None
             if peer := self._membership.peers.get(node):
@@ -66,8 +66,9 @@ class Heartbeats:
             self._outbox.send_message((node,), Heartbeat(summary, echo))
 
     def announce_load(self) -> None:
-        """Tell the peers at once when this worker becomes busy, so that they hand it no sector."""
-        if not self._was_busy and self._worker_load.level >= LoadLevel.ECONOMY:
+        """Tell the peers at once when this worker becomes busy or slow, so that they avoid it."""
+        load = self._worker_load
+        if load.is_busy > self._was_busy or load.lacks_cpu > self._lacked_cpu:
             self.send_heartbeats()
 
     def receive_heartbeat(self, node: int, message: Heartbeat) -> None:

@@ -19,6 +19,10 @@ EARLIEST_VOTE_NS: Final = -FRAME_PERIOD_NS
 LATEST_PROPOSAL_NS: Final = (PLAN_LEAD_FRAMES + 1) * FRAME_PERIOD_NS
 # The newest frames are taken over one by one and streamed in order; older ones are repaired.
 LIVE_FRAMES: Final = 8
+# Whatever has been measured, a round starts at this age, while the frame is still live.
+LAST_TURN_NS: Final = (LIVE_FRAMES - 2) * FRAME_PERIOD_NS
+# A replica that is waiting for a busy peer checks at this interval whether it has failed.
+PEER_CHECK_INTERVAL_NS: Final = 20 * MILLISECOND_NS
 assert DEADLINE_NS < LATEST_PROPOSAL_NS < LIVE_FRAMES * FRAME_PERIOD_NS
 
 # A round repeats its request after this interval, which doubles each time. Links lose messages

@@ -151,6 +151,7 @@ class OwnerHealth(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_slow: bool  # in the back-off after takeovers or an overload
     is_busy: bool  # its worker has no time for more sectors
     round_trips_ns: list[int]  # to the reachable members
+    lacks_cpu: bool = False  # see WorkerLoad
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -190,6 +191,12 @@ class Heartbeat(_Message, frozen=True, tag=23):
     echo: Echo | None
 
 
+class Bundle(_Message, frozen=True, tag=24):
+    """The payloads of consecutive messages of one type, which then cost the receiver one input."""
+
+    payloads: list[bytes]
+
+
 Message = (
     Prepare
     | Promise
@@ -204,6 +211,7 @@ Message = (
     | HistoryRequest
     | HistoryReply
     | Heartbeat
+    | Bundle
 )
 
 _HISTORY_ID: Final = struct.Struct("<q")  # follows each message
@@ -220,6 +228,12 @@ def decode_message(payload: bytes) -> Message:
     """Return the message in payload."""
     message: Message = _decode_body(memoryview(payload)[: -_HISTORY_ID.size])
     return message
+
+
+def decode_messages(payload: bytes) -> list[Message]:
+    """Return the messages of a Bundle, or else the one in payload."""
+    message = decode_message(payload)
+    return [*map(decode_message, message.payloads)] if isinstance(message, Bundle) else [message]
 
 
 def decode_history_id(payload: bytes) -> int:

@@ -5,28 +5,10 @@ from typing import Any
 
 import msgspec
 
-from polefuse.constants import FRAME_PERIOD_NS, PLAN_LEAD_FRAMES
+from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.replication import messages
 from polefuse.replication.checkpoints import build_checkpoint, load_records
-from polefuse.replication.clock.timeline import Timeline
-from polefuse.replication.clock.timing import FrameTiming
-from polefuse.replication.consensus.acceptor import Acceptor
-from polefuse.replication.consensus.commits import CommitReceiver
-from polefuse.replication.consensus.decision_stream import DecisionStream
-from polefuse.replication.consensus.learner import Learner
-from polefuse.replication.consensus.outages import OutageFiller
-from polefuse.replication.consensus.ownership import Ownership
-from polefuse.replication.consensus.proposer import Proposer
-from polefuse.replication.consensus.takeover import TakeoverScheduler
-from polefuse.replication.consensus.vote_writer import VoteWriter
-from polefuse.replication.heartbeats import Heartbeats
-from polefuse.replication.history.reader import Reader
-from polefuse.replication.history.repair import HistoryCopier, Scrubber
-from polefuse.replication.history.retention import Retention
-from polefuse.replication.history.segment_copier import SegmentCopier
-from polefuse.replication.history.sources import HistorySources
-from polefuse.replication.history.writer import HistoryWriter
-from polefuse.replication.interface import Decision, Effects, Instant, Permit, ReplicaStatus
+from polefuse.replication.interface import Effects, Instant, Permit, ReplicaStatus
 from polefuse.replication.limits import (
     CHECKPOINT_SLACK_NS,
     DISK_RETRY_INTERVAL_NS,
@@ -35,17 +17,9 @@ from polefuse.replication.limits import (
     NEVER_NS,
     STARTUP_HEARTBEAT_INTERVAL_NS,
 )
-from polefuse.replication.load.circuit_breaker import CircuitBreaker
-from polefuse.replication.load.overloads import OverloadRecord
 from polefuse.replication.load.worker_load import WorkerLoad
-from polefuse.replication.membership.epoch_log import EpochLog
-from polefuse.replication.membership.epochs import EpochList, get_stored_outage
-from polefuse.replication.membership.group_view import MutableMembership
-from polefuse.replication.membership.reconfiguration import Reconfigurer
-from polefuse.replication.outbox import Outbox
-from polefuse.replication.recovery.disk_losses import DiskLosses
-from polefuse.replication.recovery.fence import Fence
-from polefuse.replication.status import StatusBuilder
+from polefuse.replication.membership.epochs import get_stored_outage
+from polefuse.replication.queries import ReplicaQueries
 from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.requests import (
     FetchSegment,
@@ -58,18 +32,15 @@ from polefuse.storage.requests import (
     WriteVotes,
 )
 from polefuse.storage.values import (
-    LOST_OUTCOME,
     NO_HISTORY,
     Ballot,
-    Epoch,
     EpochSettings,
     Owner,
-    Span,
     Value,
 )
 
 
-class Replica:
+class Replica(ReplicaQueries):
     """After each input, the caller executes take_effects() and waits until get_deadline_ns().
 
     identity.incarnation must be a new random 63-bit number on every start. A new sector begins at
@@ -89,88 +60,15 @@ class Replica:
         convert_outage: Callable[[bytes], bytes] = bytes,
         build_outage: Callable[[EpochSettings], bytes] = get_stored_outage,
     ) -> None:
-        self.identity = identity
-        self._timeline = timeline = Timeline(phase_ns, now)
-        self.clock_offset_ns = timeline.clock.offset_ns  # the group's Unix time minus monotonic
-        epochs = EpochList(build_outage)
-        self._membership = membership = MutableMembership(identity, target, timeline, epochs)
-        self._site_first_frame = site_first_frame
-        membership.set_target(target, site_first_frame)
-        self._outbox = outbox = Outbox(identity.node, membership.epochs)
-        worker_load = worker_load or WorkerLoad()
-        self._fence = fence = Fence(timeline, membership)
-        self._writer = writer = VoteWriter(timeline, outbox)
-        self._learner = learner = Learner(timeline, membership, outbox, fence, writer)
-        self._stream = stream = DecisionStream(timeline, membership, outbox, learner)
-        self._epoch_log = epoch_log = EpochLog(timeline, membership, fence, writer, learner)
-        self._retention = retention = Retention(timeline, membership, outbox, learner)
-        self._losses = losses = DiskLosses(timeline, membership, writer, learner.damaged)
-        self._overloads = OverloadRecord(timeline, membership, worker_load, convert_outage)
-        self._acceptor = acceptor = Acceptor(
-            timeline, membership, outbox, fence, learner, writer, losses, self._overloads
-        )
-        self._history = HistoryWriter(
-            timeline, membership, outbox, fence, writer, learner, acceptor
-        )
-        self._reconfigurer = reconfigurer = Reconfigurer(
-            timeline,
-            membership,
-            outbox,
-            fence,
-            learner,
-            stream,
-            epoch_log,
-            losses,
+        super().__init__(
+            identity,
+            phase_ns,
             site_first_frame,
-        )
-        self._timing = timing = FrameTiming(membership, worker_load)
-        self._proposer = proposer = Proposer(
-            timeline,
-            membership,
-            outbox,
-            fence,
-            learner.damaged,
-            losses,
-            self._overloads,
-            acceptor,
-            timing,
-            self._learn_span,
-            reconfigurer.get_next_epoch,
-        )
-        self._outages = OutageFiller(timeline, membership, learner, proposer)
-        self._ownership = ownership = Ownership(timeline, membership, outbox, timing, worker_load)
-        self._breaker = breaker = CircuitBreaker(timeline, membership, timing)
-        self._takeovers = TakeoverScheduler(
-            timeline, membership, outbox, learner, stream, epoch_log, proposer, timing, breaker
-        )
-        self._heartbeats = Heartbeats(
-            timeline,
-            membership,
-            outbox,
-            worker_load,
-            fence,
-            learner,
-            acceptor,
-            ownership,
-            reconfigurer,
-            losses,
-            epoch_log,
-            retention,
-        )
-        self._sources = sources = HistorySources(
-            timeline, membership, outbox, fence, learner, acceptor, convert_outage
-        )
-        self._reader = Reader(
-            timeline, membership, outbox, fence, learner, sources, losses, retention
-        )
-        self._segments = segments = SegmentCopier(timeline, membership, outbox, learner)
-        self._copier = HistoryCopier(
-            timeline, membership, outbox, worker_load, learner, sources, segments
-        )
-        self._scrubber = Scrubber(timeline, membership, outbox, learner, sources)
-        self._commits = CommitReceiver(membership, learner, losses, self._learn_span)
-        self._status = StatusBuilder(
-            timeline, membership, fence, learner, ownership, sources, losses
+            target,
+            now,
+            worker_load or WorkerLoad(),
+            convert_outage,
+            build_outage,
         )
         self._foreign_nodes: set[int] = set()  # whose latest message was of another history
         self._is_loaded = False
@@ -184,12 +82,12 @@ class Replica:
             messages.Accepted: self._receive_accepted,
             messages.Reject: self._receive_reject,
             messages.Decided: self._commits.receive_decided,
-            messages.DecisionRequest: learner.receive_decision_request,
+            messages.DecisionRequest: self._learner.receive_decision_request,
             messages.Seal: self._acceptor.receive_seal,
             messages.Sealed: self._reconfigurer.receive_sealed,
             messages.Epochs: self._reconfigurer.receive_epochs,
-            messages.HistoryRequest: sources.receive_request,
-            messages.HistoryReply: sources.receive_reply,
+            messages.HistoryRequest: self._sources.receive_request,
+            messages.HistoryReply: self._sources.receive_reply,
             messages.Heartbeat: self._receive_heartbeat,
         }
         self._load_votes()
@@ -198,7 +96,7 @@ class Replica:
         """Handle a PeerMessage from node. A malformed payload is dropped."""
         self._timeline.now = now
         try:
-            message = messages.decode_message(payload)
+            received = messages.decode_messages(payload)
         except (msgspec.DecodeError, UnicodeDecodeError):
             return
         history_ids = messages.decode_history_id(payload), self._membership.epochs.history_id
@@ -207,7 +105,10 @@ class Replica:
         elif self._is_loaded:
             self._foreign_nodes.discard(node)
             self._membership.record_message(node)
-            self._handlers[type(message)](node, message)
+            self._load.record_message(node, now.monotonic_ns)
+            for message in received:
+                if handler := self._handlers.get(type(message)):
+                    handler(node, message)
             self._finish_input()
 
     def complete_storage(self, now: Instant, completion: StorageCompletion) -> None:
@@ -285,22 +186,6 @@ class Replica:
         if frame not in self._learner.known:
             self._takeovers.expect_close(frame, close_offset_ns, receivers)
 
-    def compute_latest_close_offset_ns(self, owner_node: int, receivers: tuple[int, ...]) -> int:
-        """Return the last close, from capture, that leaves receivers the time to take over."""
-        if len(receivers) < 2:
-            return NEVER_NS
-        standby_node = next(node for node in receivers if node != owner_node)
-        return self._timing.compute_latest_close_offset_ns(owner_node, standby_node)
-
-    @property
-    def latest_proposal_offset_ns(self) -> int:
-        """The last close, from capture, from which an owner commits on time."""
-        return self._timing.latest_proposal_offset_ns
-
-    def get_round_trip_ns(self, node: int) -> int:
-        """Return the measured round trip to node; 0 unless it is a reachable peer."""
-        return self._timing.round_trips_ns.get(node, 0)
-
     def propose_outcome(
         self, now: Instant, frame: int, outcome: bytes, plan: bytes, next_owner: Owner
     ) -> None:
@@ -349,81 +234,6 @@ class Replica:
     def get_deadline_ns(self) -> int:
         """Return the monotonic time at which handle_timer is due."""
         return self._deadline_ns
-
-    def get_epoch(self, frame: int) -> Epoch | None:
-        """Return the epoch of frame. Only the three newest epochs keep their payload.
-
-        An epoch that is learned late does not replace the one that a recent decision has used.
-        """
-        if span := self._learner.cache.get(frame):
-            return self._membership.epochs.find_assumed_epoch(span, frame)
-        return self._membership.epochs.get_epoch(frame)
-
-    def get_planned_epoch(self, decision: Decision, frame: int) -> Epoch | None:
-        """Return the epoch whose settings the plan of the recent decision uses for frame."""
-        if span := self._learner.cache.get(decision.frame):
-            return self._membership.epochs.find_assumed_epoch(span, frame)
-        return self._membership.epochs.get_epoch(frame)
-
-    def get_decided_revision(self, frame: int) -> int:
-        """Return the revision of frame by the known epochs, whichever one its proposer used."""
-        return self._membership.epochs.get_revision(frame)
-
-    def get_verified_epoch(self, frame: int) -> Epoch | None:
-        """Return the part of the epoch of frame whose results are known to use it."""
-        epoch, stale_frames = self.get_epoch(frame), self._membership.epochs.stale_frames
-        first_frame = max([self._stream.verified_frame, *stale_frames.bounds])
-        if epoch is None or frame < first_frame:
-            return None
-        return Epoch(max(epoch.first_frame, first_frame), epoch.configuration)
-
-    def knows_stale_frames(self, now: Instant, last_frame: int) -> bool:
-        """Return whether is_frame_stale is reliable up to last_frame or the live frames."""
-        self._timeline.now = now
-        return self._membership.knows_stale_frames(last_frame)
-
-    def is_frame_stale(self, frame: int) -> bool:
-        """Return whether frame may have been decided with the settings of an earlier epoch."""
-        return frame in self._membership.epochs.stale_frames
-
-    @property
-    def restored_target(self) -> EpochSettings | None:
-        """The target with which a restore resumed service; it overrides earlier epochs."""
-        return self._membership.epochs.restored_target
-
-    @property
-    def owner_node(self) -> int | None:
-        """The owner that the newest decision names."""
-        return self._ownership.owner_node
-
-    @property
-    def avoided_nodes(self) -> list[int]:
-        """The members that would be poor standbys. The more often one is listed, the poorer."""
-        return self._ownership.avoided_nodes
-
-    @property
-    def is_ready(self) -> bool:
-        """Whether the replica has learned a live frame that is above its fence."""
-        return self._heartbeats.is_ready
-
-    def is_member_down(self, frame: int) -> bool:
-        """Return whether this replica and its reachable peers all miss a ready member of frame."""
-        summaries = self._membership.get_current_summaries().values()
-        return not (
-            self._ownership.are_peers_ready(frame)
-            or any(summary.health.are_peers_ready for summary in summaries)
-        )
-
-    def was_paused(self, frame: int) -> bool:
-        """Return whether this replica, or a peer that has promised since, was paused at frame."""
-        return self._overloads.has_pause(frame, frame + 1)
-
-    def has_busy_peer(self, frame: int, nodes: tuple[int, ...]) -> bool:
-        """Return whether one of nodes needs cheaper plans at frame, after its warm-up."""
-        return any(
-            summary.health.is_busy and summary.health.warm_frame <= frame and node in nodes
-            for node, summary in self._membership.get_current_summaries().items()
-        )
 
     def get_status(self, now: Instant) -> ReplicaStatus:
         """Return a snapshot for health checks and metrics."""
@@ -524,6 +334,7 @@ class Replica:
             self._tick_ns = self._timeline.now.monotonic_ns  # A restarted peer waits for its fence.
         self._membership.record_heartbeat(node, message)
         self._heartbeats.receive_heartbeat(node, message)
+        self._ownership.update_slow_node()
         self.clock_offset_ns = self._timeline.clock.offset_ns
         self._takeovers.reset_deadline()
 
@@ -562,23 +373,3 @@ class Replica:
             self._outages.observe_request()
         elif start not in self._learner.known:
             self._takeovers.observe_request(start, ballot, phase)
-
-    def _learn_span(self, span: Span) -> None:
-        is_newest = span.start > self._learner.newest_frame
-        if not self._learner.known.covers(span.start, span.stop):
-            self._epoch_log.observe_decision(span)
-        self._learner.learn_span(span, is_logged=self._acceptor.has_accepted(span))
-        self._takeovers.observe_decision(span)
-        self._stream_decisions()
-        if is_newest and self._stream.next_frame < span.start:
-            self._stream.request_missed_decisions()
-
-    def _stream_decisions(self) -> None:
-        for decision in self._stream.take_decisions():
-            if decision.outcome == LOST_OUTCOME:
-                continue
-            self._outbox.effects.decisions.append(decision)
-            self._ownership.observe_decision(decision)
-            self._heartbeats.announce_load()
-            if decision.next_owner == self.identity:
-                self._reconfigurer.request_seal(decision.frame + PLAN_LEAD_FRAMES)

@@ -11,7 +11,7 @@ from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.ranges import remove_long_ranges
 from polefuse.planner.thinning import exclude_skipping_poles
-from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.sector.collection import FrameCollection
 from polefuse.sector.frame_plan import NO_GRANTS, FramePlan, GrantSet, encode_plan_part
 from polefuse.sector.grant_ledger import GrantLedger, select_window_rows
@@ -87,7 +87,7 @@ class PlanBuilder:
         self, node: int, sessions: SessionTable, ledger: GrantLedger, load: WorkerLoad
     ) -> None:
         self.receivers = ReceiverMonitor(node)
-        self._load = load
+        self._node, self._load = node, load
         self._sessions, self._ledger = sessions, ledger
         # Of each cohort's newest window, proposed or decided.
         self._served_counts = [SKIP_PERIOD_FRAMES] * GRANT_WINDOW_FRAMES
@@ -114,7 +114,8 @@ class PlanBuilder:
         from capture at which a frame with given receivers can close.
         """
         settings, last_settings = get_settings(frame), get_settings(frame + GRANT_WINDOW_FRAMES)
-        served_count = compute_served_count(self._load.frame_share)
+        is_own = owner_node == self._node  # Another owner sheds by its own load.
+        served_count = compute_served_count(self._load.planned_share if is_own else 1)
         # A frame is served only if all the windows that cover it include it.
         lowest_count = min(served_count, *self._served_counts)
         is_served = is_frame_served(frame, settings.layout.phase_ns, lowest_count)
@@ -127,7 +128,7 @@ class PlanBuilder:
             draft = self._run_planner(frame, settings, pipeline, mode, served_count)
         has_window = settings.revision == last_settings.revision  # It stays within its epoch.
         receivers: tuple[int, ...] = (owner_node,)  # A relay would cost two more wake-ups.
-        if self._load.level is not LoadLevel.OVERLOADED:
+        if not (self._load.is_shedding and is_own):
             receivers = self.receivers.choose_receivers(settings, owner_node, draft.granted_count)
         first_ns = last_ns = SHED_CLOSE_OFFSET_NS
         frame_grants, replaced_bytes = NO_GRANTS, 0

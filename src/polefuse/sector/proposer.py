@@ -10,7 +10,7 @@ from polefuse.constants import EVIDENCE_WINDOW_FRAMES, PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.replication.interface import Decision, Instant, ProposalRequest
 from polefuse.replication.limits import NEVER_NS
-from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.replica import Replica
 from polefuse.results.packing import pack_outcome, unpack_outcome
 from polefuse.results.tables import AbstainReason
@@ -68,6 +68,7 @@ class FrameProposer:
         self._sessions = sessions
         self._is_takeover: dict[int, bool] = {}  # by requested frame
         self._proposals: dict[int, tuple[bytes, bytes, Owner]] = {}  # by undecided frame
+        self._close_times_ns: dict[int, int] = {}  # of _proposals
         self._close_timer: CloseTimer | None = None  # of the oldest requested frame
         model_hash = bundles.list_hashes(settings)[0]
         self._settings = {settings.build_configuration(model_hash).payload: settings}
@@ -136,7 +137,15 @@ class FrameProposer:
         self._proposals = {
             key: value for key, value in self._proposals.items() if key > decided_frame
         }
+        self._close_times_ns = {key: self._close_times_ns[key] for key in self._proposals}
         self.update_deadline(time_ns)
+
+    def record_decision(self, time_ns: int, decision: Decision) -> None:
+        """Tell the load controller how long the frame of decision has taken."""
+        age_ns = time_ns - self.pipeline.layout.get_capture_ns(decision.frame)
+        commit_ns = time_ns - self._close_times_ns.get(decision.frame, time_ns)
+        is_own = decision.author == self._replica.identity
+        self._load.record_decision(age_ns, commit_ns if is_own else None)
 
     def update_deadline(self, time_ns: int) -> None:
         """Set deadline_ns after a request, a decision or a relay."""
@@ -222,12 +231,12 @@ class FrameProposer:
     def _is_shed(self, time_ns: int, collection: FrameCollection) -> bool:
         """An overloaded worker does not wait for its plans to take effect."""
         load = self._load
-        if collection.plan.is_shed or load.level is not LoadLevel.OVERLOADED:
+        if collection.plan.is_shed or not load.is_shedding or self._replica.is_passed_over:
             return collection.plan.is_shed
         served_count = compute_served_count(load.frame_share)
         is_served = is_frame_served(collection.frame, self.pipeline.layout.phase_ns, served_count)
         is_late = time_ns - collection.capture_ns > load.latest_fusion_offset_ns
-        return not is_served or is_late or load.is_backlogged
+        return not is_served or is_late
 
     def _propose_frame(
         self, now: Instant, time_ns: int, collection: FrameCollection, grants: Plan | None
@@ -235,11 +244,15 @@ class FrameProposer:
         """Propose the frame of collection. grants is None if the frame is shed."""
         frame = collection.frame
         is_takeover = self._is_takeover.pop(frame)
+        is_late = time_ns - collection.capture_ns > self._load.latest_fusion_offset_ns
+        if is_late and not is_takeover and self._replica.is_passed_over:
+            return  # An abstain could precede the standby's result.
         # A takeover of a frame that this replica has already proposed reuses that proposal.
         if frame not in self._proposals:
             self._proposals[frame] = self._build_proposal(
                 now, time_ns, collection, grants, is_takeover
             )
+            self._close_times_ns[frame] = time_ns
             self._counters.proposed_frame_count += 1
             if grants is not None:
                 self.proposed_collection = collection
@@ -255,7 +268,7 @@ class FrameProposer:
     ) -> tuple[bytes, bytes, Owner]:
         plans, pipeline = self._plans, self.pipeline
         collection.is_closed = True
-        is_skipping = self._load.level is LoadLevel.OVERLOADED
+        is_skipping = self._load.is_shedding
         # In an overload, uploads are missing because their grants were late.
         if grants is not None and not is_skipping:
             plans.receivers.observe_frame(collection)
@@ -273,14 +286,19 @@ class FrameProposer:
             plans.receivers.is_starved and not (is_takeover or is_skipping),
             load.prefers_other_owner and not is_takeover,
         )
-        is_on_time = time_ns - collection.capture_ns <= load.latest_fusion_offset_ns
+        age_ns = time_ns - collection.capture_ns
+        is_on_time = age_ns <= load.latest_fusion_offset_ns
         has_busy_peer = self._replica.has_busy_peer(collection.frame, collection.plan.receivers)
         mode = choose_plan_mode(load.level, has_busy_peer)
         is_overload = is_skipping or collection.plan.is_shed
         self._counters.overload_frame_count += is_overload
         self._counters.economy_frame_count += mode != PlanMode.NORMAL
         is_failover = is_takeover and not collection.has_arrivals
-        if grants is not None and is_on_time and collection.frame > pipeline.fusion.newest_frame:
+        is_receiver = self._replica.identity.node in collection.plan.receivers
+        # Seeding the slots costs several fusions, and would yield only an older frame's evidence.
+        may_fuse = is_on_time and not (is_failover and not is_receiver and load.is_short_of_time)
+        load.record_proposal(not collection.plan.is_shed, grants is not None and may_fuse, age_ns)
+        if grants is not None and may_fuse and collection.frame > pipeline.fusion.newest_frame:
             reason = AbstainReason.FAILOVER if is_failover else AbstainReason.NO_EVIDENCE
             if is_skipping:
                 # With skipped frames in the evidence window, one missing upload is an abstain.
@@ -294,7 +312,7 @@ class FrameProposer:
             outcome = pipeline.fuse_frame(collection, grants, reason)
             self.outcomes.record_proposal(collection.frame, self._pipeline_settings)
         else:
-            is_overload |= not (is_on_time or is_failover) and load.level >= LoadLevel.ECONOMY
+            is_overload |= not (is_on_time or is_failover) and load.is_busy
             reason = AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             if is_overload and self._replica.was_paused(collection.frame):
                 reason = AbstainReason.OUTAGE

@@ -378,7 +378,7 @@ class SectorReplica:
                 effects.read_answers = [*map(early.hide_outcomes, effects.read_answers)]
 
     def _queue_decision(self, time_ns: int, decision: Decision, effects: Effects) -> None:
-        """Add decision to effects and record its latency, or hold it if it is an early abstain."""
+        """Add decision to effects, or hold it if it is an early abstain."""
         offset_ns = time_ns - self._settings.layout.get_capture_ns(decision.frame)
         if offset_ns < 0 and self.outcomes.result_frame != decision.frame:
             self._early_abstains.hold_decision(decision)
@@ -386,12 +386,12 @@ class SectorReplica:
         if self._early_abstains.deadline_ns != NEVER_NS:
             effects.decisions += self._early_abstains.release_decisions()
         effects.decisions.append(decision)
-        self._load.record_latency(offset_ns, decision.author == self.identity)
 
     def _apply_decision(self, time_ns: int, decision: Decision) -> None:
         is_own = decision.author == self.identity
         self._proposer.outcomes.add_outcome(decision.frame, decision.outcome, is_own)
         self._ingest.close_frames(decision.frame)
+        self._proposer.record_decision(time_ns, decision)
         if decision.author and not is_own:
             self._foreign_frame = decision.frame
         if is_own and self._effects:

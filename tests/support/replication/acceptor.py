@@ -40,7 +40,10 @@ class ScriptedGroup:
         sent = []
         while (effects := self.replica.take_effects()) != type(effects)():
             sent += [
-                messages.decode_message(item.payload) for item in effects.messages if item.node == 1
+                message
+                for item in effects.messages
+                if item.node == 1
+                for message in messages.decode_messages(item.payload)
             ]
             self.decisions += effects.decisions
             self.storage_requests += effects.storage_requests

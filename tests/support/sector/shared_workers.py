@@ -23,6 +23,7 @@ COSTS_MS = {
     "fusion": 6.0,
 }
 TICK_NS = MILLISECOND_NS
+MAX_STEAL_PERIOD_NS = 80 * MILLISECOND_NS
 # Phase in ms and members in priority order.
 PLACEMENTS = [
     (0, (0, 1, 2)),
@@ -81,8 +82,13 @@ class Worker:
         self._queue, self._clusters = queue, clusters
         self._busy_until_ns = self._start_ns = self._polled_count = 0
         self._apply_effects = None
+        self.cpu_ns, self.stolen_share = 0, 0
+        self._random, self._slice_end_ns, self._is_stopped = Random(node), 0, False
 
     def run_until(self, now_ns):
+        if self._check_stop(now_ns):
+            self._busy_until_ns += TICK_NS * (self._busy_until_ns > now_ns - TICK_NS)
+            return
         while self._busy_until_ns <= now_ns:
             if self._apply_effects:
                 self._apply_effects()
@@ -94,8 +100,17 @@ class Worker:
             if not cost_ms:
                 break
             cost_ns = round(cost_ms * self.cost_factor * MILLISECOND_NS)
+            self.cpu_ns += cost_ns
             self._start_ns = max(self._busy_until_ns, now_ns - TICK_NS)
             self._busy_until_ns = self._start_ns + cost_ns
+
+    def _check_stop(self, now_ns):
+        """Return whether the worker is in one of the slices that make up stolen_share."""
+        while now_ns >= self._slice_end_ns and self.stolen_share:
+            self._is_stopped = not self._is_stopped
+            share = self.stolen_share if self._is_stopped else 1 - self.stolen_share
+            self._slice_end_ns = now_ns + self._random.uniform(0, share * MAX_STEAL_PERIOD_NS)
+        return self._is_stopped and self.stolen_share > 0
 
     def _execute_next_input(self, now_ns):
         if not self._polled_count:
@@ -116,9 +131,13 @@ class SharedWorkers:
 
     def __init__(self):
         queues = [deque() for _ in range(3)]
-        loads = [WorkerLoad() for _ in queues]
+        loads = [
+            WorkerLoad(read_cpu_ns=lambda node=node: self._all_workers[node].cpu_ns)
+            for node in range(3)
+        ]
         self.clusters = [QueuedCluster(queues, loads, *placement) for placement in PLACEMENTS]
         self.workers = [Worker(node, queue, self.clusters) for node, queue in enumerate(queues)]
+        self._all_workers = self.workers
         self.run_frames(60)
 
     def set_cost_factor(self, cost_factor):

@@ -6,8 +6,9 @@ Nothing here affects safety. journal/two-step-takeover.md gives the measurements
 from collections import deque
 from typing import Final
 
-from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
-from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
+from polefuse.replication.limits import LAST_TURN_NS
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.membership.group_view import Membership
 from polefuse.storage.limits import MAX_FRAME
 
@@ -21,6 +22,7 @@ _MARGIN_NS: Final = 16 * MILLISECOND_NS
 _LATEST_DECISION_NS: Final = DEADLINE_NS - 20 * MILLISECOND_NS
 # One fusion and one vote on an idle worker.
 _MIN_WORK_NS: Final = 12 * MILLISECOND_NS
+_LATEST_HEDGE_NS: Final = _LATEST_DECISION_NS - 4 * _MIN_WORK_NS
 _SAMPLE_COUNT: Final = 16
 
 
@@ -46,7 +48,7 @@ class FrameTiming:
     @property
     def timeout_ns(self) -> int:
         """The time after a close, or after a round's latest request, that makes a frame overdue."""
-        return self._high_ns + self.farthest_round_trip_ns + _MARGIN_NS + self._backlog_ns
+        return self._high_ns + self.farthest_round_trip_ns + _MARGIN_NS + self.queue_ns
 
     @property
     def work_ns(self) -> int:
@@ -75,25 +77,6 @@ class FrameTiming:
     def latest_proposal_offset_ns(self) -> int:
         """The last close from which an owner commits on time with the vote of either peer."""
         return _LATEST_DECISION_NS - self.farthest_round_trip_ns - 2 * _MIN_WORK_NS
-
-    @property
-    def is_overloaded(self) -> bool:
-        return self._load.level is LoadLevel.OVERLOADED
-
-    @property
-    def is_shedding_with_slack(self) -> bool:
-        """Whether shedding has drained the queues, so that an overdue peer has probably failed."""
-        return self.is_overloaded and self._load.has_slack
-
-    @property
-    def needs_early_takeovers(self) -> bool:
-        """Whether a failover would queue. On a saturated site, a silent owner is probably slow."""
-        return self._load.has_failover_queues and self._load.level < LoadLevel.SATURATED
-
-    @property
-    def _backlog_ns(self) -> int:
-        """The time that a request would wait, which also postpones it: it would only add load."""
-        return DEADLINE_NS if self.is_overloaded else self.queue_ns
 
     def add_duration(self, duration_ns: int) -> None:
         """Record the duration of a frame that its owner decided."""
@@ -146,19 +129,23 @@ class FrameTiming:
         hop_count = 3 + self._is_standby_awaited(owner_node, self._membership.node)
         latest_ns = _LATEST_DECISION_NS - hop_count * third_ns // 2 - 3 * work_ns
         earliest_ns = close_offset_ns + self._circuit_ns - third_ns + 3 * work_ns // 2
-        if self.is_shedding_with_slack:  # timeout_ns then includes the backlog, so it is too long.
-            return max(min(close_offset_ns + FRAME_PERIOD_NS, latest_ns), earliest_ns)
-        return max(min(close_offset_ns + timeout_ns, latest_ns), earliest_ns + self._backlog_ns)
+        return max(min(close_offset_ns + timeout_ns, latest_ns), earliest_ns + self.queue_ns)
+
+    def compute_failure_offset_ns(self, close_offset_ns: int, failure_offset_ns: int) -> int:
+        """Return the start of a takeover from an owner that is silent on all sectors."""
+        return max(failure_offset_ns, close_offset_ns + self.farthest_round_trip_ns + _MARGIN_NS)
 
     def compute_hedge_delay_ns(self, offset_ns: int) -> int:
         """Return the time from an owner's proposal at offset_ns until it asks the third member."""
         delay_ns = 0
         if self.are_members_near:
             delay_ns = max(self._high_ns, self.farthest_round_trip_ns + _MIN_WORK_NS)
-        if self.is_shedding_with_slack:  # A third vote adds load, so it waits for latest_ns.
-            latest_ns = self.latest_proposal_offset_ns - 2 * max(self.work_ns, 0)
-            return max(delay_ns, latest_ns - offset_ns)
-        return delay_ns + self._backlog_ns
+        return delay_ns + self.queue_ns
+
+    def should_postpone_hedge(self, voter: int, age_ns: int, now_ns: int) -> bool:
+        """Return whether to keep waiting for voter, since a third vote would only add load."""
+        limit_ns = LAST_TURN_NS if self._load.is_backlogged else _LATEST_HEDGE_NS
+        return age_ns < limit_ns and self._load.should_wait_for(voter, now_ns)
 
     def _is_standby_awaited(self, owner_node: int, standby_node: int) -> bool:
         """The third member learns a takeover first, but subscribers do not follow the last one."""

@@ -9,7 +9,7 @@ from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.clock.timing import DISTANT_ROUND_TRIP_NS, FrameTiming
 from polefuse.replication.interface import Decision, ProposalRequest
 from polefuse.replication.invariants import fail_invariant
-from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import OwnerHealth
 from polefuse.replication.outbox import Outbox
@@ -65,7 +65,8 @@ class Ownership:
     """owner_node is the owner that the newest streamed decision names.
 
     A slow owner is passed over only for a member that is not busy. Otherwise the sectors of a busy
-    cluster would collect on whichever node was the last to be late.
+    cluster would collect on whichever node was the last to be late. Only a member whose CPU time is
+    being taken is passed over for any other.
     """
 
     def __init__(
@@ -84,7 +85,7 @@ class Ownership:
         self._outbox = outbox
         self._timing = timing
         self._load = load
-        self.avoided_nodes: list[int] = []
+        self._poor_standbys: list[int] = []
         self._distant_nodes: set[int] = set()
         self._owners: dict[int, Owner] = {}  # of the frames that the stream has not reached
         self._unproposed_frames: set[int] = set()
@@ -99,9 +100,10 @@ class Ownership:
         self._outdated_frame = MAX_FRAME  # since which a reachable peer has a later target
 
     @property
-    def is_overloaded(self) -> bool:
-        """Whether this worker would be no faster than a late owner."""
-        return self._load.level is LoadLevel.OVERLOADED
+    def avoided_nodes(self) -> list[int]:
+        """The members that would be poor standbys. The more often one is listed, the poorer."""
+        node = self._membership.slow_node
+        return self._poor_standbys if node is None else [*self._poor_standbys, *[node] * 4]
 
     @property
     def _is_streaming(self) -> bool:
@@ -179,7 +181,17 @@ class Ownership:
         # link, frames can close later if it is one of the first two, which subscribers follow.
         followed_nodes = self._membership.epochs.get_members(frame)[:-1]
         nodes = followed_nodes if self._timing.are_peers_distant else self._distant_nodes
-        self.avoided_nodes = [*nodes, *cold_nodes, *cold_nodes]
+        self._poor_standbys = [*nodes, *cold_nodes, *cold_nodes]
+        self.update_slow_node()
+
+    def update_slow_node(self) -> None:
+        """Avoid a member that lacks CPU time, if the other two are ready and lack none."""
+        membership, frame = self._membership, self._timeline.get_current_frame()
+        nodes = [node for node, peer in membership.peers.items() if peer.summary.health.lacks_cpu]
+        nodes += [membership.node] * self._load.lacks_cpu
+        if nodes:
+            nodes = [node for node in membership.epochs.get_members(frame) if node in nodes]
+        membership.slow_node = nodes[0] if len(nodes) == 1 and self.are_peers_ready(frame) else None
 
     def are_peers_ready(self, frame: int) -> bool:
         """Return whether every other member of frame is reachable and votes on current frames."""
@@ -202,8 +214,9 @@ class Ownership:
             warm_frame=self._warm_frame if self._is_streaming else MAX_FRAME,
             starved_frame=starvation.start_frame if starvation.is_active(frame) else NO_FRAME,
             is_slow=self._slowness[self._membership.node].is_active(frame),
-            is_busy=self._load.level >= LoadLevel.ECONOMY,
+            is_busy=self._load.is_busy,
             round_trips_ns=[*self._timing.round_trips_ns.values()],
+            lacks_cpu=self._load.lacks_cpu,
         )
 
     def choose_next_owner(self, frame: int, is_ready: bool) -> Owner:
@@ -211,6 +224,7 @@ class Ownership:
         late_node = self._owners.get(frame, self._membership.identity).node
         if late_node != self._membership.node:  # The decision may come after the next proposals.
             self._record_miss(late_node, frame)
+        self.update_slow_node()
         candidates: list[_Candidate] = []
         has_slow_candidate = False
         for priority, node in enumerate(
@@ -226,6 +240,8 @@ class Ownership:
                 is_slow = health.is_slow or self._slowness[node].is_active(frame)
             else:
                 continue
+            if node == self._membership.slow_node:
+                failure_frame = frame
             is_slow |= node in self._distant_nodes
             is_cpu_bound = is_slow or (health.is_busy and has_slow_candidate)
             is_unready, is_cold = not health.is_ready, frame < health.warm_frame

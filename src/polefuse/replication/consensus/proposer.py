@@ -16,6 +16,7 @@ from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
     LATEST_PROPOSAL_NS,
     NEVER_NS,
+    PEER_CHECK_INTERVAL_NS,
     PREEMPTION_GRACE_NS,
     RETRANSMIT_INTERVAL_NS,
     ROUND_TIMEOUT_NS,
@@ -63,6 +64,7 @@ class _Round(msgspec.Struct, gc=False):
     is_restoration: bool = False  # Phase 1 has treated the frames as uncertain.
     awaits_proposal: bool = False  # Phase 1 has ruled out an earlier value.
     is_vote_held: bool = False  # This replica has accepted request only in memory.
+    only_voter: int | None = None  # the peer that an owner has asked, until it asks all
 
 
 class Proposer:
@@ -149,12 +151,15 @@ class Proposer:
             nodes, ballot = voters.nodes, self._owner_ballot
             if now_ns < hedge_ns and previous is not None and previous.epoch is epoch:
                 nodes = tuple({self._membership.node, *previous.weights})
+                if (slow_node := self._membership.slow_node) not in (None, self._membership.node):
+                    nodes = tuple(node for node in voters.nodes if node != slow_node)
             request = self._build_accept(ballot, span, voters, nodes, ())
             expiry_ns = now_ns + ROUND_TIMEOUT_NS
             round_ = _Round(frame, frame + 1, ballot, epoch, voters, expiry_ns, request)
             self._start_round(round_, nodes)
             if len(nodes) < len(voters.nodes):
                 round_.retransmit_ns = hedge_ns
+                round_.only_voter = max({*nodes} - {self._membership.node}, default=None)
 
     def discard_proposals(self, first_frame: int) -> None:
         """Drop the proposals of the frames before first_frame."""
@@ -219,7 +224,12 @@ class Proposer:
                 del self.rounds[round_.start]
                 continue
             if now_ns >= round_.retransmit_ns:
-                self._retransmit_request(round_)
+                age_ns, voter = self._timeline.get_age_ns(round_.start), round_.only_voter
+                if voter is not None and self._timing.should_postpone_hedge(voter, age_ns, now_ns):
+                    round_.retransmit_ns = now_ns + PEER_CHECK_INTERVAL_NS
+                else:
+                    round_.only_voter = None
+                    self._retransmit_request(round_)
             deadline_ns = min(deadline_ns, round_.expiry_ns, round_.retransmit_ns)
         return deadline_ns
 

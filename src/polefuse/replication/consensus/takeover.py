@@ -22,12 +22,14 @@ from polefuse.replication.consensus.proposer import Proposer
 from polefuse.replication.interface import ProposalRequest
 from polefuse.replication.limits import (
     EARLIEST_VOTE_NS,
+    LAST_TURN_NS,
     LATEST_PROPOSAL_NS,
-    LIVE_FRAMES,
     NEVER_NS,
+    PEER_CHECK_INTERVAL_NS,
     STARTUP_HEARTBEAT_INTERVAL_NS,
 )
 from polefuse.replication.load.circuit_breaker import CircuitBreaker
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Accept, DecisionRequest, Prepare, Promise
@@ -37,8 +39,6 @@ from polefuse.storage.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owne
 # Members learn of a bootstrap up to two heartbeats apart. The primary must choose the first frame,
 # since a standby's round would start too late.
 _STANDBY_JOIN_DELAY_NS: Final = 3 * STARTUP_HEARTBEAT_INTERVAL_NS
-# Whatever has been measured, a round starts at this age, while the frame is still live.
-_LAST_TURN_NS: Final = (LIVE_FRAMES - 2) * FRAME_PERIOD_NS
 _NO_OWNER: Final = Owner(-1, 0)
 
 
@@ -71,6 +71,7 @@ class TakeoverScheduler:
         proposer: Proposer,
         timing: FrameTiming,
         breaker: CircuitBreaker,
+        load: WorkerLoad,
     ) -> None:
         self.deadline_ns = 0
         self._timeline = timeline
@@ -82,6 +83,7 @@ class TakeoverScheduler:
         self._proposer = proposer
         self._timing = timing
         self._breaker = breaker
+        self._load = load
         self._frames: dict[int, _OpenFrame] = {}
         self._owner_decision = 0, 0  # the latest frame that its owner decided, and when
         self._sweep_frame = 0  # during an overload, the frames up to it are taken over together
@@ -94,7 +96,7 @@ class TakeoverScheduler:
         """Record when the undecided frame closes, and which nodes receive its uploads."""
         state = self._get_state(frame)
         state.close_offset_ns, state.receivers = close_offset_ns, receivers
-        state.due_offset_ns = min(self._compute_due_offset_ns(frame, state), _LAST_TURN_NS)
+        state.due_offset_ns = min(self._compute_due_offset_ns(frame, state), LAST_TURN_NS)
 
     def observe_request(self, frame: int, ballot: Ballot, phase: int) -> None:
         """Give a peer's takeover the time to finish. Retransmissions do not count."""
@@ -117,7 +119,7 @@ class TakeoverScheduler:
             self._outbox.send_message((self._membership.node,), state.prepare)
             state.prepare = None
             has_value = promise.accepted or state.progress[0] != NO_BALLOT
-            if not has_value and self._timing.needs_early_takeovers:
+            if not has_value and self._load.has_failover_queues:
                 self._suspect_silent_owner(frame, state)
             if not has_value and self._timeline.get_age_ns(frame) < DEADLINE_NS:
                 # Fusion overlaps the write of this replica's promise.
@@ -177,7 +179,9 @@ class TakeoverScheduler:
     def _suspect_silent_owner(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether the owner is silent since frame closed. If so, mark its later frames."""
         close_ns = self._timeline.get_capture_ns(frame) + state.close_offset_ns
-        if not state.receivers or self._membership.has_sent_since(state.owner.node, close_ns):
+        node, now_ns = state.owner.node, self._timeline.now.monotonic_ns
+        has_sent = self._membership.has_sent_since(node, close_ns)
+        if not state.receivers or has_sent or self._load.should_wait_for(node, now_ns):
             return False
         for later_frame in range(frame + 1, frame + PLAN_LEAD_FRAMES):
             if (later := self._frames.get(later_frame)) and later.owner == state.owner:
@@ -196,14 +200,14 @@ class TakeoverScheduler:
         state = self._get_state(frame)
         if now_ns < state.hold_ns:
             return state.hold_ns
-        timing = self._timing
-        may_preempt = timing.is_shedding_with_slack and not self._is_too_late(frame)
-        if timing.is_overloaded and not may_preempt and self._has_active_proposer(frame, state):
-            return now_ns + FRAME_PERIOD_NS
+        if self._load.is_backlogged and self._has_active_proposer(frame, state):
+            return now_ns + 2 * PEER_CHECK_INTERVAL_NS
         last_turn_ns = self._compute_last_turn_ns(frame, state, members)
         due_ns = min(capture_ns + self._compute_due_offset_ns(frame, state), last_turn_ns)
         if now_ns < due_ns:
             return due_ns
+        if now_ns < last_turn_ns and self._is_owner_busy(frame, state):
+            return min(now_ns + PEER_CHECK_INTERVAL_NS, last_turn_ns)
         if now_ns < last_turn_ns and self._is_congested(frame, state):
             return min(now_ns + FRAME_PERIOD_NS, last_turn_ns)
         if not self._is_round_useful(frame, capture_ns):
@@ -230,11 +234,11 @@ class TakeoverScheduler:
     def _compute_last_turn_ns(self, frame: int, state: _OpenFrame, members: tuple[int, ...]) -> int:
         """Return when this replica stops waiting. The reachable member of top priority is first."""
         timeline, membership = self._timeline, self._membership
-        turn_ns = timeline.get_capture_ns(frame) + _LAST_TURN_NS
+        turn_ns = timeline.get_capture_ns(frame) + LAST_TURN_NS
         if next(filter(membership.is_reachable, members)) != membership.node:
             return turn_ns + FRAME_PERIOD_NS
         is_due = timeline.now.monotonic_ns >= turn_ns and not self._is_retry(frame, state)
-        if is_due and self._timing.is_overloaded:  # The rounds then share messages and writes.
+        if is_due and self._load.is_backlogged:  # The rounds then share messages and writes.
             self._sweep_frame = timeline.get_current_frame() + 1
         return 0 if frame <= self._sweep_frame else turn_ns
 
@@ -248,12 +252,25 @@ class TakeoverScheduler:
             return DEADLINE_NS
         if not self._is_standby(frame, state):
             return close_ns + max(timing.timeout_ns, FRAME_PERIOD_NS)
-        if self._is_owner_silent(frame, state):
+        if owner_node == membership.slow_node or self._is_owner_silent(frame, state):
             return max(close_ns - timing.farthest_round_trip_ns - max(timing.work_ns, 0), 0)
         # A result without uploads is the last resort.
         has_uploads = membership.node in state.receivers or not state.receivers
         timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
-        return timing.compute_takeover_offset_ns(close_ns, owner_node, timeout_ns)
+        offset_ns = timing.compute_takeover_offset_ns(close_ns, owner_node, timeout_ns)
+        if not self._load.has_failover_queues:
+            return offset_ns
+        # Queues lengthen the measured durations, but the other sectors reveal a failure sooner.
+        failure_ns = self._load.find_failure_ns(owner_node) - self._timeline.get_capture_ns(frame)
+        return min(offset_ns, timing.compute_failure_offset_ns(close_ns, failure_ns))
+
+    def _is_owner_busy(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether the owner is running, and no slower than a takeover would be."""
+        node, timeline = state.owner.node, self._timeline
+        if node == self._membership.slow_node or self._is_retry(frame, state):
+            return False
+        is_late = timeline.get_age_ns(frame) + 2 * self._timing.work_ns > DEADLINE_NS
+        return self._load.should_wait_for(node, timeline.now.monotonic_ns, is_late)
 
     def _has_active_proposer(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether a round would preempt a replica that is only waiting for CPU time.
@@ -271,12 +288,16 @@ class TakeoverScheduler:
             return False
         if node == membership.node:
             return state.owner == membership.identity and not self._is_retry(frame, state)
-        return membership.has_sent_since(node, self._timeline.now.monotonic_ns - LATEST_PROPOSAL_NS)
+        now_ns = self._timeline.now.monotonic_ns
+        has_sent = membership.has_sent_since(node, now_ns - LATEST_PROPOSAL_NS)
+        return (
+            has_sent and node != membership.slow_node and self._load.should_wait_for(node, now_ns)
+        )
 
     def _is_congested(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether load delays frame, so that another round would only add to the cause."""
         now_ns = self._timeline.now.monotonic_ns
-        if self._timing.is_overloaded and state.owner is _NO_OWNER and not state.attempt_count:
+        if self._load.is_backlogged and state.owner is _NO_OWNER and not state.attempt_count:
             return True
         is_late = self._is_too_late(frame)
         owned_frame, decision_ns = self._owner_decision
@@ -315,7 +336,7 @@ class TakeoverScheduler:
     def _is_round_useful(self, frame: int, capture_ns: int) -> bool:
         is_standby = self._membership.node != self._membership.target.members[0]
         peers, oldest_ns = self._membership.peers, capture_ns - FRAME_PERIOD_NS
-        if self._timing.is_shedding_with_slack:  # A shed previous frame was sent early.
+        if self._load.is_shedding:  # A shed previous frame was sent early.
             oldest_ns += EARLIEST_VOTE_NS
         return (
             not self._proposer.has_round(frame, frame + 1)

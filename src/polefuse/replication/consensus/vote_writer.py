@@ -22,8 +22,7 @@ from polefuse.storage.requests import LogRecord, LossRecord, ManifestRecord, Wri
 class _PendingWrite(msgspec.Struct, gc=False):
     request: WriteVotes
     submitted_ns: int
-    nodes: tuple[int, ...]
-    reply: Message | None
+    replies: list[tuple[tuple[int, ...], Message]]  # each with its receivers
 
 
 class VoteWriter:
@@ -62,9 +61,15 @@ class VoteWriter:
         if records and self._deferred_manifest is not None:
             records.append(self._deferred_manifest)
             self._deferred_manifest, self._has_voted = None, True
-        request = WriteVotes(records, False, is_deferrable)
-        self._pending.append(_PendingWrite(request, self._timeline.now.monotonic_ns, nodes, reply))
-        self._outbox.effects.storage_requests.append(request)
+        requests, pending = self._outbox.effects.storage_requests, self._pending
+        last = pending[-1].request if requests and pending else None
+        if last and last is requests[-1] and not (last.is_checkpoint or last.is_deferrable):
+            last.records.extend(records)  # The caller has not taken it yet.
+        else:
+            requests.append(request := WriteVotes(records, False, is_deferrable))
+            pending.append(_PendingWrite(request, self._timeline.now.monotonic_ns, []))
+        if reply is not None:
+            pending[-1].replies.append((nodes, reply))
 
     def write_record(self, record: LogRecord) -> None:
         """Append a record for which no reply waits."""
@@ -89,7 +94,7 @@ class VoteWriter:
         self.checkpoint_ns = NEVER_NS
         self._deferred_manifest = None
         request = WriteVotes(records, is_checkpoint=True, is_deferrable=self.error is None)
-        self._pending.append(_PendingWrite(request, self._timeline.now.monotonic_ns, (), None))
+        self._pending.append(_PendingWrite(request, self._timeline.now.monotonic_ns, []))
         self._outbox.effects.storage_requests.append(request)
 
     def complete_write(self, request: WriteVotes, error: str | None) -> None:
@@ -110,5 +115,5 @@ class VoteWriter:
                 self.durable_manifest = record
             elif isinstance(record, LossRecord):
                 self.durable_losses = record
-        if pending.reply is not None:
-            self._outbox.send_message(pending.nodes, pending.reply)
+        for nodes, reply in pending.replies:
+            self._outbox.send_message(nodes, reply)

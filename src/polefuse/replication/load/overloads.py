@@ -70,7 +70,7 @@ class OverloadRecord:
     def find_pause_range(self) -> tuple[int, int]:
         """Return the start and the stop of the frames that this worker's latest pause overlaps."""
         timeline = self._timeline
-        start_ns, end_ns = self._load.find_pause_ns(timeline.now.monotonic_ns)
+        start_ns, end_ns = self._load.meter.find_pause_ns(timeline.now.monotonic_ns)
         start_frame = timeline.get_frame_at(start_ns + timeline.clock.offset_ns)
         return start_frame, timeline.get_frame_at(end_ns + timeline.clock.offset_ns) + 1
 
@@ -78,7 +78,7 @@ class OverloadRecord:
         """Return the start and the stop of the frames that this replica's load may have cost."""
         membership, now_ns = self._membership, self._timeline.now.monotonic_ns
         frame, oldest_ns = self._timeline.get_current_frame(), now_ns - PEER_TIMEOUT_NS
-        _, resume_ns = self._load.find_pause_ns(now_ns)
+        _, resume_ns = self._load.meter.find_pause_ns(now_ns)
         # Utilization misses the time for which messages wait, which heartbeats measure.
         peers = [membership.peers[node] for node in membership.list_reachable_peers()]
         previous_ns, latest_ns = self._update_times_ns

@@ -1,9 +1,12 @@
-"""The load controller that all replicas of a worker share: see journal/load-shedding.md."""
+"""The load controller that all replicas of a worker share: see journal/load-controller.md.
+
+Every threshold on load is in this module. The others only act on its answers.
+"""
 
 from collections import deque
 from collections.abc import Callable
 from enum import IntEnum
-from typing import Final
+from typing import Final, NamedTuple
 
 from polefuse.constants import (
     DEADLINE_NS,
@@ -14,7 +17,8 @@ from polefuse.constants import (
     SECOND_NS,
 )
 from polefuse.replication.history.copy_budget import CopyBudget
-from polefuse.replication.limits import NEVER_NS
+from polefuse.replication.limits import LATEST_PROPOSAL_NS, NEVER_NS
+from polefuse.replication.load.work_meter import WorkMeter, WorkSample
 
 
 class LoadLevel(IntEnum):
@@ -34,81 +38,90 @@ _HYSTERESIS: Final = 0.12
 _HOLD_NS: Final = 2 * SECOND_NS
 # The weight of each frame period in the utilization.
 _SMOOTHING: Final = 0.25
-# Even on an idle worker, a timer may wait this long for another timer or for background work.
-_USUAL_LAG_NS: Final = 4 * MILLISECOND_NS
 # A worker that takes over a frame expects this multiple of its utilization.
 _FAILOVER_FACTOR: Final = 1.35
-# A worker that finishes no input for this long was paused, unless it was mostly runnable.
-_MIN_PAUSE_NS: Final = 3 * FRAME_PERIOD_NS
-# A hypervisor may count a pause as steal. With 3% of a core, one input took 0.85 s.
-_MAX_STARVATION_NS: Final = 1200 * MILLISECOND_NS
 _MIN_BACKGROUND_SHARE: Final = 0.05
-# With a backlog, frames are skipped if latency is above the first and heading for the second.
-_TARGET_LATENCY_NS: Final = 160 * MILLISECOND_NS
-_LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
-# On a busy worker, the votes and the publication of a frame wait behind the work of a failover.
-_LATEST_BUSY_FUSION_NS: Final = DEADLINE_NS - 70 * MILLISECOND_NS
+_MIN_STOLEN_SHARE: Final = 0.3
+# The range of latest_fusion_offset_ns. A radio spike alone can delay a close until the first.
+_MIN_FUSION_LIMIT_NS: Final = 150 * MILLISECOND_NS
+_MIN_QUEUED_FUSION_LIMIT_NS: Final = 130 * MILLISECOND_NS
+_MAX_FUSION_LIMIT_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
 _CLOSE_MARGIN_NS: Final = 25 * MILLISECOND_NS
-# This rounds to every frame, because cheaper plans and routing may be enough.
-_FIRST_FRAME_SHARE: Final = 0.97
-# While decisions take over _HIGH_LATENCY_NS, frame_share falls by this factor once per plan
-# horizon. During a backlog it falls in each frame period, until half of the frames are shed.
-_DECREASE_FACTOR: Final = 0.88
-_HIGH_LATENCY_NS: Final = 200 * MILLISECOND_NS
-# A backlog counts as drained after this time without a late decision.
+# A queue that will be this long when the next plan takes effect threatens the deadline.
+_MAX_LAG_NS: Final = 110 * MILLISECOND_NS
+# A backlog lasts this long after its latest sign.
 _BACKLOG_HOLD_NS: Final = 2 * DEADLINE_NS
-# It grows by one to two steps per frame period, and faster the longer nothing has been delayed.
-_INCREASE_STEP: Final = 0.004
+# Shedding aims at a utilization in this range. It is lower while peers delay the commits.
+_MIN_TARGET, _MAX_TARGET = 0.3, 0.98
+_TARGET_DECREASE: Final = 0.9  # a factor, applied once per episode of high latency
+_TARGET_INCREASE: Final = 0.002  # per frame period
+_HIGH_LATENCY_NS: Final = 230 * MILLISECOND_NS
+# Above the first lag, more frames are shed at once, so that the queue drains within the second.
+_QUEUE_LAG_NS, _DRAIN_NS = 40 * MILLISECOND_NS, 400 * MILLISECOND_NS
+# Costs relative to a result under a normal plan. An error changes only the speed of control.
+_ABSTAIN_COST, _MINIMAL_PLAN_COST = 0.5, 0.7
+_COST_INTERVAL_COUNT: Final = 8
+# Of planned_share per frame period. A frame is served only if five plans in a row include it.
+_MAX_SHARE_INCREASE, _MAX_SHARE_DECREASE = 0.05, 0.0125
+# A peer that has several sectors in common with a busy worker sends at least this often.
+_MAX_MESSAGE_GAP_NS: Final = 50 * MILLISECOND_NS
+
+
+class _Demand(NamedTuple):
+    """What one interval has asked of the worker."""
+
+    cpu_share: float  # above 1 if the queue grew
+    lasting_cpu_share: float  # the same, once the cheapest plans are in effect
+    relative_cost: float  # of its frames, where 1 stands for results only
 
 
 class WorkerLoad:
-    """Decides what a worker sheds, from the time that its frames take.
+    """Decides what a worker sheds, and when it waits for a peer. Times are monotonic.
 
-    utilization is the recent share of wall time in which frame work was running or overdue. It
-    therefore includes steal, cgroup throttling and other processes as far as they delay frames,
-    and excludes this worker's own background work. frame_share is the share of frames to fuse.
-    The other shares are of one core. Times are monotonic.
-
-    read_runnable_ns returns, for the current time, the total for which the worker has run or
-    waited for a core. It tells a pause from a lack of CPU time.
+    Attributes:
+        utilization: The recent mean of WorkSample.utilization. It excludes background work.
+        frame_share: The share of frames to fuse now.
+        planned_share: The share of frames for which poles upload. It ignores brief queues.
+        lacks_cpu: Whether much of the worker's CPU time is being taken from it.
     """
 
-    def __init__(self, read_runnable_ns: Callable[[int], int] = lambda _: 0) -> None:
+    def __init__(
+        self,
+        read_runnable_ns: Callable[[int], int] = lambda _: 0,
+        read_cpu_ns: Callable[[], int] | None = None,
+    ) -> None:
         self.level = LoadLevel.NORMAL
         self.utilization = 0.0
-        self.frame_share = 1.0
+        self.frame_share = self.planned_share = 1.0
+        self.lacks_cpu = False
         self.copy_budget = CopyBudget()
-        self.busy_ns = 0  # the total since the start
-        self._work_end_ns = self._interval_start_ns = self._interval_busy_ns = 0
-        self._record_ns = NEVER_NS  # of the latest record_work
-        self._read_runnable_ns = read_runnable_ns
-        self._runnable_ns = 0  # at the start of this interval
-        self._pause_ns = -NEVER_NS, -NEVER_NS  # the start and the end of the latest pause
-        self._takeover_ns = -NEVER_NS  # the latest
-        self._sample, self._min_latency_ns = 0.0, 0  # of the previous interval
-        self._latencies_ns: list[int] = []  # of this interval's decisions
-        self._own_decision_ns = 0  # the start of the newest interval with an own decision
-        self._own_latency_ns = 0  # the highest in that interval
-        self._usual_latency_ns = 0  # the median of the intervals' highest, without saturation
-        self._decrease_ns = 0  # when frame_share last fell
-        self._backlog_end_ns = 0  # when the backlog of an overload counts as drained
+        self.meter = WorkMeter(read_runnable_ns, read_cpu_ns)
+        self._sample = WorkSample(0.0, 0.0, 0, 0.0)  # of the previous interval
+        self._demands = deque[_Demand](maxlen=_COST_INTERVAL_COUNT)
         self._frame_shares = deque([1.0], PLAN_HORIZON_FRAMES)  # The lowest is in effect.
-        self._step_count = 1
-        self._late_count = 0  # of consecutive intervals with late own decisions
+        self._frame_count, self._served_sum = 0, 0.0  # of this interval's proposals
+        self._commit_ns = 0  # the decaying maximum of the time from a close to its decision
         self._level_ends_ns = dict.fromkeys(_THRESHOLDS, 0)
+        self._target, self._affordable_share = _MAX_TARGET, 1.0
+        self._saturated_count = 0  # of consecutive intervals
+        self._is_threatened = False  # The deadline of an own frame was at risk in this interval.
+        self._was_late = False  # an own decision, in the previous interval
+        self._latency_ns = 0  # the highest of an own decision in this interval
+        self._backlog_end_ns = self._steal_end_ns = self._contention_end_ns = self._delay_ns = 0
+        self._message_times_ns: dict[int, int] = {}  # by node, of its latest
+        self._message_gaps_ns: dict[int, int] = {}  # by node, a decaying maximum
 
     @property
     def read_share(self) -> float:
         """What reads and surplus subscribers may use."""
-        if self.level is LoadLevel.OVERLOADED:
+        if self.is_shedding:
             return _MIN_BACKGROUND_SHARE / 4
         return max(_THRESHOLDS[LoadLevel.BUSY] - self.utilization, _MIN_BACKGROUND_SHARE)
 
     @property
     def copy_share(self) -> float:
         """What copying and scrubbing history may use."""
-        is_shed = self.level >= LoadLevel.ECONOMY
-        return 0.0 if is_shed else _THRESHOLDS[LoadLevel.ECONOMY] - self.utilization
+        return 0.0 if self.is_busy else _THRESHOLDS[LoadLevel.ECONOMY] - self.utilization
 
     @property
     def connection_share(self) -> float:
@@ -118,7 +131,17 @@ class WorkerLoad:
     @property
     def prefers_other_owner(self) -> bool:
         """Whether saturation has lasted long enough for equally busy peers to have said so."""
-        return self.utilization > _THRESHOLDS[LoadLevel.SATURATED]
+        return self.utilization > _THRESHOLDS[LoadLevel.SATURATED] or self.lacks_cpu
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether this worker needs cheaper plans, and has no time for more sectors."""
+        return self.level >= LoadLevel.ECONOMY
+
+    @property
+    def is_shedding(self) -> bool:
+        """Whether any plan that is in effect may shed frames."""
+        return self.level is LoadLevel.OVERLOADED
 
     @property
     def has_failover_queues(self) -> bool:
@@ -127,152 +150,173 @@ class WorkerLoad:
 
     @property
     def is_backlogged(self) -> bool:
-        """Whether every frame is shed until this worker's decisions are on time again."""
-        return self.level is LoadLevel.OVERLOADED and self._own_latency_ns > DEADLINE_NS
+        """Whether this worker's queue has just made a decision late."""
+        is_recent = self.meter.interval_start_ns < self._backlog_end_ns
+        return is_recent and self.is_short_of_time
 
     @property
-    def has_slack(self) -> bool:
-        """Whether an overloaded worker has drained its backlog, and has time for a takeover."""
-        is_drained = self._interval_start_ns >= self._backlog_end_ns
-        return is_drained and self.utilization < _THRESHOLDS[LoadLevel.BUSY]
+    def is_short_of_time(self) -> bool:
+        """Whether this worker is saturated, or has to wait for a core most of the time."""
+        is_contended = self.meter.interval_start_ns < self._contention_end_ns
+        return is_contended or self.level >= LoadLevel.SATURATED
 
     @property
     def latest_fusion_offset_ns(self) -> int:
         """The offset from capture after which a frame abstains instead of being fused."""
-        margin_ns = _LATEST_FUSION_NS - _TARGET_LATENCY_NS
-        offset_ns = _TARGET_LATENCY_NS + round(margin_ns * max(2 * self.frame_share - 1, 0))
-        return min(offset_ns, _LATEST_BUSY_FUSION_NS) if self._is_failing_over else offset_ns
+        if not (self.is_busy and (queue_ns := self.meter.queue_ns)) or self.lacks_cpu:
+            return self.latest_close_offset_ns + _CLOSE_MARGIN_NS
+        # The frames behind this one in the queue would be later still.
+        offset_ns = _MAX_FUSION_LIMIT_NS - self._commit_ns - queue_ns // 2
+        return max(offset_ns, _MIN_QUEUED_FUSION_LIMIT_NS)
 
     @property
     def latest_close_offset_ns(self) -> int:
         """The offset from capture until which a frame can wait for uploads, and still be fused."""
-        return (
-            _LATEST_BUSY_FUSION_NS if self._is_failing_over else _LATEST_FUSION_NS
-        ) - _CLOSE_MARGIN_NS
+        offset_ns = _MAX_FUSION_LIMIT_NS - self._commit_ns * self.is_busy
+        return max(offset_ns, _MIN_FUSION_LIMIT_NS) - _CLOSE_MARGIN_NS
 
-    @property
-    def _is_failing_over(self) -> bool:
-        """Whether this worker is busy, and has recently taken a frame over."""
-        is_recent = self._interval_start_ns < self._takeover_ns + _HOLD_NS
-        return is_recent and self.level >= LoadLevel.ECONOMY
+    def should_wait_for(self, node: int, now_ns: int, is_late: bool = False) -> bool:
+        """Return whether node is probably only as late as this worker, so that it needs no help.
 
-    def find_pause_ns(self, now_ns: int) -> tuple[int, int]:
-        """Return the start and the end of this worker's latest pause, however slowly it runs."""
-        if (gap_ns := now_ns - self._record_ns) <= _MIN_PAUSE_NS:
-            return self._pause_ns
-        runnable_ns = self._read_runnable_ns(now_ns) - self._runnable_ns
-        is_starved = gap_ns <= min(2 * runnable_ns, _MAX_STARVATION_NS)
-        return self._pause_ns if is_starved else (self._record_ns, now_ns)
+        A takeover or a third vote would then add to the queues that have caused the delay. is_late
+        states that it could not meet the deadline anyway.
+        """
+        if not self.is_short_of_time or node not in self._message_times_ns:
+            return False
+        is_recent = now_ns < self._message_times_ns[node] + _MAX_MESSAGE_GAP_NS
+        return is_recent or (
+            (is_late or self.is_backlogged) and now_ns < self.find_failure_ns(node)
+        )
+
+    def find_failure_ns(self, node: int) -> int:
+        """Return the time from which node has probably failed, unless it sends another message."""
+        if node not in self._message_times_ns:
+            return NEVER_NS
+        timeout_ns = max(2 * self._message_gaps_ns[node], _MAX_MESSAGE_GAP_NS)
+        return self._message_times_ns[node] + min(timeout_ns, LATEST_PROPOSAL_NS)
 
     def record_work(self, start_ns: int, now_ns: int) -> None:
-        """Record that frame work was running or overdue since start_ns. Overlaps count once."""
-        self._pause_ns, self._record_ns = self.find_pause_ns(now_ns), now_ns
-        if start_ns < now_ns:
-            self.busy_ns += now_ns - max(start_ns, self._work_end_ns)
-            self._work_end_ns = now_ns
-        if now_ns >= self._interval_start_ns + FRAME_PERIOD_NS:
+        """Record that frame work has run since start_ns."""
+        self.meter.record_work(start_ns, now_ns)
+        if now_ns >= self.meter.interval_start_ns + FRAME_PERIOD_NS:
             self._finish_interval(now_ns)
 
     def record_timer(self, deadline_ns: int, now_ns: int) -> None:
-        """Record a timer that is running. On average, it became due in the middle of a stall."""
-        self.record_work(now_ns - 2 * (now_ns - deadline_ns - _USUAL_LAG_NS), now_ns)
+        """Record a timer that is running."""
+        self.meter.record_timer(deadline_ns, now_ns)
+        if now_ns >= self.meter.interval_start_ns + FRAME_PERIOD_NS:
+            self._finish_interval(now_ns)
 
-    def record_latency(self, latency_ns: int, is_own: bool) -> None:
-        """Record a decision latency_ns after capture; is_own if this worker proposed it.
+    def record_message(self, node: int, now_ns: int) -> None:
+        """Record a message from node to any replica of this worker."""
+        gap_ns = now_ns - self._message_times_ns.get(node, now_ns)
+        self._message_times_ns[node] = now_ns
+        if gap_ns >= self._message_gaps_ns.get(node, 0):
+            self._message_gaps_ns[node] = min(gap_ns, LATEST_PROPOSAL_NS)
 
-        Peers' decisions alone start no overload, since a worker learns them late after a pause.
-        """
-        self._latencies_ns.append(latency_ns)
-        if latency_ns > DEADLINE_NS or self.level is not LoadLevel.OVERLOADED:
-            self._backlog_end_ns = self._interval_start_ns + _BACKLOG_HOLD_NS
-        if is_own:
-            if self._own_decision_ns == self._interval_start_ns:
-                latency_ns = max(latency_ns, self._own_latency_ns)
-            self._own_decision_ns, self._own_latency_ns = self._interval_start_ns, latency_ns
+    def record_proposal(self, has_uploads: bool, is_fused: bool, age_ns: int) -> None:
+        """Record a frame that this worker closes age_ns after its capture."""
+        self._frame_count += 1
+        self._served_sum += (has_uploads + is_fused) / 2
+        self._is_threatened |= age_ns > self.latest_fusion_offset_ns
+
+    def record_decision(self, age_ns: int, commit_ns: int | None) -> None:
+        """Record a decision age_ns after capture, and commit_ns after this worker proposed it."""
+        if commit_ns is not None:
+            self._commit_ns = max(min(commit_ns, FRAME_PERIOD_NS), self._commit_ns * 7 // 8)
+            self._latency_ns = max(self._latency_ns, age_ns)
+        if age_ns > DEADLINE_NS:
+            self._backlog_end_ns = self.meter.interval_start_ns + _BACKLOG_HOLD_NS
 
     def record_takeover(self, now_ns: int) -> None:
         """Shed for the load of a failover before it arrives, since plans act only frames later."""
-        self._takeover_ns = now_ns
-        if self.level < LoadLevel.ECONOMY:
+        if not self.is_busy:
             self._update_level(now_ns, _FAILOVER_FACTOR * self.utilization)
 
     def _finish_interval(self, now_ns: int) -> None:
-        sample = (self.busy_ns - self._interval_busy_ns) / (now_ns - self._interval_start_ns)
-        self._interval_start_ns, self._interval_busy_ns = now_ns, self.busy_ns
-        self._runnable_ns = self._read_runnable_ns(now_ns)
-        self.utilization += _SMOOTHING * (min(sample, 1.0) - self.utilization)
-        sustained_sample, self._sample = min(sample, self._sample), sample
-        if self._latencies_ns:
-            self._update_frame_share(sustained_sample)
-            self._latencies_ns.clear()
-        self._frame_shares.append(self.frame_share)
-        is_saturated = sustained_sample > _THRESHOLDS[LoadLevel.SATURATED]
-        self._update_level(now_ns, sustained_sample if is_saturated else self.utilization)
+        # Each signal must last for two intervals, since a single stall shows in only one.
+        previous, sample = self._sample, self.meter.finish_interval(now_ns)
+        self._sample, sustained = sample, WorkSample._make(map(min, previous, sample))
+        self.utilization += _SMOOTHING * (sample.utilization - self.utilization)
+        is_busy = sample.utilization > _THRESHOLDS[LoadLevel.ECONOMY]
+        if sustained.stolen_share > _MIN_STOLEN_SHARE and (is_busy or self.lacks_cpu):
+            self._steal_end_ns = now_ns + _HOLD_NS
+        self.lacks_cpu = now_ns < self._steal_end_ns
+        if sustained.stolen_share > max(sustained.utilization / 2, _MIN_STOLEN_SHARE / 3):
+            self._contention_end_ns = now_ns + _HOLD_NS
+        self._add_demand(sample.utilization + max(sustained.lag_growth, 0))
+        self._update_shares(sample, sustained.lag_growth)
+        self._update_target(now_ns)
+        self._is_threatened, self._latency_ns = False, 0
+        is_saturated = sustained.utilization > _THRESHOLDS[LoadLevel.SATURATED]
+        self._update_level(now_ns, sustained.utilization if is_saturated else self.utilization)
+        self._message_gaps_ns = {key: gap * 7 // 8 for key, gap in self._message_gaps_ns.items()}
 
-    def _update_frame_share(self, sustained_sample: float) -> None:
-        previous_ns, self._min_latency_ns = self._min_latency_ns, min(self._latencies_ns)
-        now_ns, max_latency_ns = self._interval_start_ns, max(self._latencies_ns)
-        excess_ns = max_latency_ns - self._usual_latency_ns
-        if self.level < LoadLevel.SATURATED:
-            self._usual_latency_ns += max(-_USUAL_LAG_NS, min(excess_ns, _USUAL_LAG_NS))
-        if self.level < LoadLevel.OVERLOADED:
-            if self._is_overload_starting(previous_ns, sustained_sample):
-                self.frame_share, self._step_count = _FIRST_FRAME_SHARE, 1
+    def _update_shares(self, sample: WorkSample, lag_growth: float) -> None:
+        """Serve the frames that fit, from the first threat to a deadline until all of them fit."""
+        expected_lag_ns = sample.lag_ns + PLAN_LEAD_FRAMES * FRAME_PERIOD_NS * lag_growth
+        is_late = self._latency_ns > DEADLINE_NS and self.is_short_of_time
+        is_threatened = self._is_threatened or (lag_growth > 0 and expected_lag_ns > _MAX_LAG_NS)
+        if is_threatened or is_late or self.is_shedding:
+            self._update_affordable_share(is_threatened or is_late)
+        self.frame_share, self.planned_share = 1.0, self._affordable_share
+        was_late, self._was_late = self._was_late, is_late
+        if is_late and (was_late or self.is_shedding):
+            self.frame_share = 0.0
+        elif is_late or (is_threatened and sample.lag_ns > _QUEUE_LAG_NS):
+            demands = [(item.cpu_share, item.relative_cost) for item in self._demands]
+            self.frame_share = _compute_frame_share(demands[-2:], 1 - sample.lag_ns / _DRAIN_NS)
+        if is_late and self._latency_ns > LATEST_PROPOSAL_NS:  # No grant would arrive in time.
+            self.planned_share = 0.0
+        self._frame_shares.append(min(self.frame_share, self.planned_share))
+
+    def _update_affordable_share(self, is_urgent: bool) -> None:
+        """Time and served frames are both measured, so the delay of plans causes no overshoot."""
+        demands = [(item.lasting_cpu_share, item.relative_cost) for item in self._demands]
+        share, previous = _compute_frame_share(demands, self._target), self._affordable_share
+        if self.utilization > self._target / 3:  # Otherwise the overload has ended.
+            share = min(share, previous + _MAX_SHARE_INCREASE)
+        self._affordable_share = share if is_urgent else max(share, previous - _MAX_SHARE_DECREASE)
+
+    def _update_target(self, now_ns: int) -> None:
+        """Lower the target if shedding has settled, and decisions are still nearly late."""
+        if not self.is_shedding or self._latency_ns <= _HIGH_LATENCY_NS:
+            self._target = min(self._target + _TARGET_INCREASE, _MAX_TARGET)
             return
-        if now_ns - self._own_decision_ns > 2 * DEADLINE_NS:  # It owns no sector.
-            self._own_latency_ns = self._min_latency_ns
-        # The lower the share, the less a further decrease saves, so only a late frame causes one.
-        limit_ns = _HIGH_LATENCY_NS if self.frame_share > _DECREASE_FACTOR**2 else DEADLINE_NS
-        if max_latency_ns > limit_ns and self.utilization > _THRESHOLDS[LoadLevel.BUSY] / 2:
-            if now_ns - self._decrease_ns > PLAN_HORIZON_FRAMES * FRAME_PERIOD_NS or (
-                self.is_backlogged and 2 * _DECREASE_FACTOR * self.frame_share > 1
-            ):
-                self.frame_share = _DECREASE_FACTOR * min(self._frame_shares)
-                self._decrease_ns = now_ns
-            self._step_count = 1
-        else:
-            is_delayed = excess_ns > self._usual_latency_ns // 4
-            self._step_count = (self._step_count + 1) // 2 if is_delayed else self._step_count + 3
-            self.frame_share = min(
-                self.frame_share + _INCREASE_STEP * (self._step_count + self.frame_share), 1.0
-            )
+        is_new = now_ns > self._delay_ns + _BACKLOG_HOLD_NS
+        if is_new and self._saturated_count > _HOLD_NS // FRAME_PERIOD_NS:
+            self._target = max(_TARGET_DECREASE * min(self._target, self.utilization), _MIN_TARGET)
+        self._delay_ns = now_ns
 
-    def _is_overload_starting(self, previous_ns: int, sustained_sample: float) -> bool:
-        """A backlog delays even the fastest frame, unlike a radio spike or a takeover."""
-        latency_ns = self._min_latency_ns
-        is_proposing = self._interval_start_ns - self._own_decision_ns < 2 * DEADLINE_NS
-        is_late = is_proposing and self._own_latency_ns > DEADLINE_NS
-        self._late_count = self._late_count + 1 if is_late else 0
-        # Peers are on time, but have not relieved this worker.
-        if self._late_count > PLAN_HORIZON_FRAMES and self.level >= LoadLevel.ECONOMY:
-            self._late_count = 0
-            return True
-        is_past_plan = self._own_latency_ns > PLAN_LEAD_FRAMES * FRAME_PERIOD_NS
-        if (
-            self._late_count > 1
-            and is_past_plan
-            and sustained_sample > _THRESHOLDS[LoadLevel.ECONOMY]
-        ):
-            return True  # Later frames already lack their grants and their owner.
-        if not is_proposing or latency_ns <= _TARGET_LATENCY_NS:
-            return False
-        # The backlog grows until a plan takes effect.
-        expected_ns = latency_ns + PLAN_LEAD_FRAMES * max(latency_ns - previous_ns, 0)
-        if sustained_sample > _THRESHOLDS[LoadLevel.SATURATED]:
-            return expected_ns > _LATEST_FUSION_NS
-        # A worker that waits for slow peers is not saturated. Jitter or one stall must not count.
-        return (
-            sustained_sample > _THRESHOLDS[LoadLevel.BUSY]
-            and previous_ns > FRAME_PERIOD_NS
-            and (latency_ns > _LATEST_FUSION_NS or expected_ns > PLAN_LEAD_FRAMES * FRAME_PERIOD_NS)
-        )
+    def _add_demand(self, cpu_share: float) -> None:
+        served_share = min(self._frame_shares)
+        if self._frame_count:
+            served_share = self._served_sum / self._frame_count
+        self._frame_count, self._served_sum = 0, 0.0
+        self._saturated_count = self._saturated_count + 1 if self.is_short_of_time else 0
+        plan_cost = _MINIMAL_PLAN_COST if self._saturated_count < PLAN_HORIZON_FRAMES else 1
+        relative_cost = _ABSTAIN_COST + (1 - _ABSTAIN_COST) * served_share
+        self._demands.append(_Demand(cpu_share, plan_cost * cpu_share, relative_cost))
 
     def _update_level(self, now_ns: int, utilization: float) -> None:
         previous, self.level = self.level, LoadLevel.NORMAL
         for level, threshold in _THRESHOLDS.items():
-            if utilization > threshold - _HYSTERESIS * (previous >= level) or self.frame_share < 1:
+            if (
+                utilization > threshold - _HYSTERESIS * (previous >= level)
+                or self._frame_shares[-1] < 1
+            ):
                 self._level_ends_ns[level] = now_ns + _HOLD_NS
             if now_ns < self._level_ends_ns[level]:
                 self.level = level
         if min(self._frame_shares) < 1:
             self.level = LoadLevel.OVERLOADED
+
+
+def _compute_frame_share(demands: list[tuple[float, float]], utilization: float) -> float:
+    """Return the share of served frames with which demands would have caused utilization.
+
+    Each demand is a CPU share and the relative cost of its frames.
+    """
+    cpu_share, relative_cost = map(sum, zip(*demands, strict=True))
+    affordable_cost = utilization * relative_cost / max(cpu_share, 0.01)
+    return min(max((affordable_cost - _ABSTAIN_COST) / (1 - _ABSTAIN_COST), 0.0), 1.0)

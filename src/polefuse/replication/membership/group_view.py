@@ -48,6 +48,7 @@ class Membership:
         self.epochs = epochs
         self.had_history = False  # The host record shows that this sector was started before.
         self.peers: Mapping[int, Peer] = {}
+        self.slow_node: int | None = None  # lacks CPU time, and is avoided as if it had failed
         self.destruction_times_ns: dict[int, int] = {}  # by which each node had stopped for good
         self._message_times_ns: dict[int, int] = {}  # of each node's latest message
         self._timeline = timeline

@@ -36,7 +36,7 @@ class BackgroundThrottle:
             if (delay_ns := self._available_ns - time.monotonic_ns()) >= MILLISECOND_NS:
                 await asyncio.sleep(delay_ns / SECOND_NS)
         finally:
-            self._start_ns, self._frame_work_ns = time.monotonic_ns(), self._load.busy_ns
+            self._start_ns, self._frame_work_ns = time.monotonic_ns(), self._load.meter.busy_ns
             self._finish_slice(_CHARGED_ITERATION_COUNT)
 
     def _finish_slice(self, iteration_count: int) -> None:
@@ -44,7 +44,7 @@ class BackgroundThrottle:
             self._loop.call_soon(self._finish_slice, iteration_count - 1)
             return
         now_ns, start_ns = time.monotonic_ns(), self._start_ns
-        used_ns = max(now_ns - start_ns - (self._load.busy_ns - self._frame_work_ns), 0)
+        used_ns = max(now_ns - start_ns - (self._load.meter.busy_ns - self._frame_work_ns), 0)
         previous_ns = max(self._available_ns, start_ns - _WINDOW_NS)
         self._available_ns = min(
             previous_ns + round(used_ns / self._get_share()), now_ns + _WINDOW_NS

@@ -94,7 +94,7 @@ class _Worker:
         self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
         self._check_count = self._outdated_check_count = 0
         self._identities = identities = PeerIdentities(context.node.id, context.data_directory.path)
-        self._worker_load = load = WorkerLoad(read_runnable_ns)
+        self._worker_load = load = WorkerLoad(read_runnable_ns, time.process_time_ns)
         self._reporter = StatusReporter(
             context.status,
             self._links,

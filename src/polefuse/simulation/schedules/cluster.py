@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.replication.interface import Permit, ReadAnswer, ReplicaStatus
 from polefuse.replication.limits import LIVE_FRAMES
-from polefuse.replication.messages import Accept, decode_message
+from polefuse.replication.messages import Accept, decode_messages
 from polefuse.simulation.memory_disk import DiskSnapshot
 from polefuse.simulation.schedules.environment import Environment, ObservedDisk
 from polefuse.simulation.schedules.node import NodeProcess
@@ -122,8 +122,9 @@ class Cluster:
             environment.run_until(environment.now_ns + _POLL_INTERVAL_NS // 10)
 
     def _send_message(self, source: int, destination: int, payload: bytes) -> None:
-        if isinstance(message := decode_message(payload), Accept):
-            self.environment.trace.proposers[message.span.value.outcome].add(source)
+        for message in decode_messages(payload):
+            if isinstance(message, Accept):
+                self.environment.trace.proposers[message.span.value.outcome].add(source)
         for arrival_ns in self.environment.draw_arrivals_ns(source, destination):
             self.environment.call_at(
                 arrival_ns, self._deliver_message, source, destination, payload
@@ -132,7 +133,8 @@ class Cluster:
     def _deliver_message(self, source: int, destination: int, payload: bytes) -> None:
         if process := self.processes.get(destination):
             if self.environment.log:
-                self._log_event(f"{source} -> {destination} {decode_message(payload)}")
+                for message in decode_messages(payload):
+                    self._log_event(f"{source} -> {destination} {message}")
             process.deliver_input(process.replica.receive_message, source, payload)
 
     def _log_event(self, text: str) -> None:
