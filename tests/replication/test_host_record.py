@@ -9,7 +9,7 @@ import pytest
 from polefuse.simulation.memory_disk import MemoryDisk
 from polefuse.storage.executor import Storage
 from polefuse.storage.file_system import FileTimes, LocalFileSystem
-from polefuse.storage.host_record import HostRecordFile
+from polefuse.storage.host_record import HostRecordFile, get_delayed_writer
 from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.replica_directory import IDENTITY_FILE_NAME
 from polefuse.storage.requests import LoadVotes, LossRecord, WriteVotes
@@ -108,7 +108,7 @@ def test_frozen_host_volume_blocks_no_vote(tmp_path, monkeypatch):
     assert completion.error is None and path.read_bytes() == previous
     assert threading.get_ident() not in writers
     thawed.set()
-    host_file._executor.shutdown()
+    get_delayed_writer().executor.submit(lambda: None).result()
     assert HostRecordFile(path).read_content().startswith(host_file.read_content())
 
 

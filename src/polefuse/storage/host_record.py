@@ -5,6 +5,7 @@ tell them apart. A missing, damaged or outdated record proves nothing, and stops
 """
 
 import contextlib
+import functools
 import os
 import threading
 import time
@@ -52,15 +53,44 @@ class HostRecord(msgspec.Struct, array_like=True, gc=False):
         self.changed_ns, self.position = changed_ns, position
 
 
+class _DelayedWriter:
+    """Writes the changed records of a process together, so that they share their wake-ups."""
+
+    def __init__(self) -> None:
+        self.executor = ThreadPoolExecutor(1, "HOST_RECORD")
+        self._files: dict[HostRecordFile, None] = {}  # an ordered set
+        self._is_scheduled = False
+
+    def add_file(self, file: "HostRecordFile") -> None:
+        self._files[file] = None
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self.executor.submit(self._write_after_delay)
+
+    def _write_after_delay(self) -> None:
+        time.sleep(_WRITE_DELAY_S)
+        self._is_scheduled = False
+        for file in list(self._files):
+            del self._files[file]
+            file.write_file()
+
+
+@functools.cache
+def get_delayed_writer() -> _DelayedWriter:
+    """Return the writer of this process."""
+    return _DelayedWriter()
+
+
+os.register_at_fork(after_in_child=get_delayed_writer.cache_clear)
+
+
 class HostRecordFile:
-    """Writes in a thread of its own, so that no vote waits for its volume. Errors are ignored."""
+    """Writes in a background thread, so that no vote waits for its volume. Errors are ignored."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
         self._content = b""
-        self._is_scheduled = False
         self._lock = threading.Lock()
-        self._executor = ThreadPoolExecutor(1, "HOST_RECORD")
         with contextlib.suppress(OSError):
             path.parent.mkdir(parents=True, exist_ok=True)
             self._content = path.read_bytes()
@@ -73,17 +103,12 @@ class HostRecordFile:
         """Store content. It blocks only with is_synced, until content is durable."""
         self._content = content
         if is_synced:
-            self._write_file(os.O_DSYNC)
-        elif not self._is_scheduled:
-            self._is_scheduled = True
-            self._executor.submit(self._write_after_delay)
+            self.write_file(os.O_DSYNC)
+        else:
+            get_delayed_writer().add_file(self)
 
-    def _write_after_delay(self) -> None:
-        time.sleep(_WRITE_DELAY_S)
-        self._is_scheduled = False
-        self._write_file()
-
-    def _write_file(self, flags: int = 0) -> None:
+    def write_file(self, flags: int = 0) -> None:
+        """Write the latest content, blocking."""
         with self._lock, contextlib.suppress(OSError):
             # Without truncation, a full disk or a power failure leaves the previous content.
             descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | flags, 0o600)
