@@ -2,6 +2,7 @@
 
 import functools
 import os
+import re
 import time
 from collections.abc import Collection
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import Final
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 
 # In a line "cpuN user nice system idle iowait irq softirq steal ..." of /proc/stat.
-_STEAL_COLUMN: Final = 8
+_STEAL_PATTERN: Final = rb"cpu(?:%b) (?:\d+ ){7}(\d+)"
 _MAX_STAT_BYTES: Final = 64 << 10  # The lines of the cores come first.
 
 
@@ -24,7 +25,8 @@ class CoreWaitMeter:
         # The descriptors stay open until the worker exits.
         self._schedstat_descriptor = os.open(proc_directory / "self/schedstat", os.O_RDONLY)
         self._stat_descriptor = os.open(proc_directory / "stat", os.O_RDONLY)
-        self._prefixes = tuple(b"cpu%d " % core for core in cores)
+        self._steal_pattern = re.compile(_STEAL_PATTERN % "|".join(map(str, cores)).encode())
+        self._ticks_per_second = os.sysconf("SC_CLK_TCK") * len(cores)
         self._steal_ns = self._steal_deadline_ns = 0
 
     def read_total_ns(self, now_ns: int) -> int:
@@ -35,10 +37,9 @@ class CoreWaitMeter:
         return self._steal_ns + int(os.pread(self._schedstat_descriptor, 128, 0).split()[1])
 
     def _read_steal_ns(self) -> int:
-        lines = os.pread(self._stat_descriptor, _MAX_STAT_BYTES, 0).splitlines()
-        rows = [line.split() for line in lines if line.startswith(self._prefixes)]
-        tick_count = sum(int(row[_STEAL_COLUMN]) for row in rows)
-        return tick_count * SECOND_NS // (os.sysconf("SC_CLK_TCK") * len(self._prefixes))
+        content = os.pread(self._stat_descriptor, _MAX_STAT_BYTES, 0)
+        tick_count = sum(map(int, self._steal_pattern.findall(content)))
+        return tick_count * SECOND_NS // self._ticks_per_second
 
 
 @functools.cache

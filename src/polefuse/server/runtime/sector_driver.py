@@ -16,7 +16,6 @@ from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.node_api.status import LATENCY_BOUNDS_S, HostedSectorStatus, ServingStatus
 from polefuse.replication.interface import (
     Decision,
-    Effects,
     Instant,
     Permit,
     ReadAnswer,
@@ -78,6 +77,7 @@ class SectorDriver:
         self.deadline_ns = NEVER_NS
         self._context = context
         self._environment = context.environment
+        self._read_wall_ns = context.environment.read_wall_ns
         self._links = links
         self._scheduler = scheduler
         self._load = worker_load
@@ -102,7 +102,10 @@ class SectorDriver:
         self._pole_keys: dict[int, list[bytes]] = {}
         self._reads: dict[int, asyncio.Future[ReadAnswer | None]] = {}
         self._read_ids = itertools.count()
-        self._unapplied_effects: list[Effects] = []
+        # The effects that apply_effects has yet to carry out.
+        self._decisions: list[Decision] = []
+        self._read_answers: list[ReadAnswer] = []
+        self._storage_requests: list[StorageRequest] = []
         self._poll_ns = self._poll_interval_ns = self._step_ns = 0
         self._work_start_ns = 0  # of the first step whose effects are unapplied
         self._busy_ns, self._busy_meter = 0, RateMeter()
@@ -282,7 +285,8 @@ class SectorDriver:
             return
         start_ns, replica = time.monotonic_ns(), self._replica
         try:
-            handle_input(Instant(start_ns, self._environment.read_wall_ns()), *arguments)
+            # The constructor of a NamedTuple is an interpreted function.
+            handle_input(tuple.__new__(Instant, (start_ns, self._read_wall_ns())), *arguments)
             effects = replica.take_effects()
             for node, payload, is_bulk in effects.messages:
                 if node in self._peers and self._environment.can_send_to_peer(node):
@@ -292,7 +296,10 @@ class SectorDriver:
             self._abort_run(error)
             return
         self.deadline_ns = deadline_ns if deadline_ns < self._poll_ns else self._poll_ns
-        self._unapplied_effects.append(effects)
+        if effects.decisions or effects.storage_requests or effects.read_answers:
+            self._decisions += effects.decisions
+            self._storage_requests += effects.storage_requests
+            self._read_answers += effects.read_answers
         self._scheduler.unapplied[self] = None
         self._step_ns = time.monotonic_ns()
         self._busy_ns += self._step_ns - start_ns
@@ -302,7 +309,6 @@ class SectorDriver:
         """A replica that was interrupted within a state change must not cast another vote."""
         self.feed.close()
         self.deadline_ns = NEVER_NS
-        self._unapplied_effects.clear()
         self._report_failure(error)
 
     def apply_effects(self) -> None:
@@ -313,33 +319,39 @@ class SectorDriver:
         if self.feed.is_closed:
             return
         start_ns = time.monotonic_ns()
-        unapplied, self._unapplied_effects = self._unapplied_effects, []
-        decisions: list[Decision] = []
-        for effects in unapplied:
-            decisions += effects.decisions
-        for decision in decisions:
-            self._publish_decision(decision, decision is not decisions[-1])
+        if decisions := self._decisions:
+            self._decisions = []
+            for decision in decisions:
+                self._publish_decision(decision, decision is not decisions[-1])
         if datagrams := self._replica.take_datagrams():
             self._pole_socket.send_batch(datagrams)
-        requests: list[StorageRequest] = []
-        for effects in unapplied:
-            for answer in effects.read_answers:
-                future = self._reads.get(answer.request_id)
-                if future is not None and not future.done():
-                    future.set_result(answer)
-            for request in effects.storage_requests:
-                if isinstance(request, BulkRequest):
-                    task = self._loop.create_task(self._run_bulk_request(request))
-                    self._bulk_tasks.add(task)
-                    task.add_done_callback(self._bulk_tasks.discard)
-                else:
-                    requests.append(request)
-        if requests:
-            self._disk.submit_requests(requests)
+        if self._read_answers:
+            self._answer_reads()
+        if self._storage_requests:
+            self._start_storage_requests()
         end_ns = time.monotonic_ns()
         self._busy_ns += end_ns - start_ns
         self._load.record_work(self._work_start_ns, end_ns)
         self._work_start_ns = 0
+
+    def _answer_reads(self) -> None:
+        answers, self._read_answers = self._read_answers, []
+        for answer in answers:
+            future = self._reads.get(answer.request_id)
+            if future is not None and not future.done():
+                future.set_result(answer)
+
+    def _start_storage_requests(self) -> None:
+        requests, self._storage_requests, local_requests = self._storage_requests, [], []
+        for request in requests:
+            if isinstance(request, BulkRequest):
+                task = self._loop.create_task(self._run_bulk_request(request))
+                self._bulk_tasks.add(task)
+                task.add_done_callback(self._bulk_tasks.discard)
+            else:
+                local_requests.append(request)
+        if local_requests:
+            self._disk.submit_requests(local_requests)
 
     def _publish_decision(self, decision: Decision, has_more: bool) -> None:
         self.feed.publish_outcome(decision.frame, decision.outcome, has_more)

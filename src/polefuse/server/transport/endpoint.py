@@ -28,10 +28,12 @@ class Endpoint(Generic[Peer]):
         self.loss_count = 0
         self._peers: dict[int, Peer] = {}  # by local channel ID
         self._loss_expiry_ns = 0
+        self._has_changes = False  # a channel's deadline may differ from that of take_bursts
 
     def open_channel(self, peer: Peer, local: ChannelOffer, remote: ChannelOffer) -> None:
         """Replace the channel to peer. It accepts messages once a probe has been answered."""
         self.close_channel(peer)
+        self._has_changes = True
         self.channels[peer], self._peers[local.channel_id] = Channel(local, remote), peer
 
     def close_channel(self, peer: Peer) -> None:
@@ -41,12 +43,14 @@ class Endpoint(Generic[Peer]):
 
     def queue_message(self, peer: Peer, sector: int, payload: bytes) -> bool:
         """Add a message to the next take_bursts, or return False if it needs another path."""
-        channel = self.channels.get(peer)
+        channel, self._has_changes = self.channels.get(peer), True
         return channel is not None and channel.queue_message(sector, payload)
 
     def take_bursts(self, now_ns: int) -> list[tuple[Peer, Burst]]:
         """Return the packets that are due, and set deadline_ns."""
-        bursts, deadline_ns = [], NEVER_NS
+        if now_ns < self.deadline_ns and not self._has_changes:
+            return []
+        bursts, deadline_ns, self._has_changes = [], NEVER_NS, False
         for peer, channel in self.channels.items():
             if channel.deadline_ns <= now_ns:
                 has_loss = now_ns < self._loss_expiry_ns
@@ -62,7 +66,7 @@ class Endpoint(Generic[Peer]):
         self, now_ns: int, packets: bytes
     ) -> list[tuple[Peer, list[SectorMessage]]]:
         """Return the messages that the untrusted, concatenated packets complete."""
-        received, start, end = [], -1, 0
+        received, start, end, self._has_changes = [], -1, 0, True
         while start < end < len(packets) - _HEADER_BYTES:
             channel_id, sequence, content_bytes = BLOCK_HEADER.unpack_from(packets, start := end)
             if channel_id not in self._peers or not 0 < content_bytes <= MAX_BLOCK_BYTES:
