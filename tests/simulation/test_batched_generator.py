@@ -1,7 +1,9 @@
 """generator = "batched" against the production agents, and on a real cluster."""
 
 import json
+import time
 
+import psutil
 import pyarrow.parquet as pq
 import pytest
 
@@ -21,7 +23,15 @@ from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.contexts import build_virtual_contexts
 from polefuse.simulation.virtual.sector_simulation import SectorSimulation
 from polefuse.wire.hello import parse_hello
-from tests.support.commands import assert_safety_promises, run_command
+from tests.support.commands import (
+    SMALL_SITE,
+    assert_safety_promises,
+    is_running,
+    run_command,
+    start_command,
+    wait_for_cluster,
+    wait_until,
+)
 
 STEP_NS = 20 * MILLISECOND_NS
 
@@ -127,3 +137,16 @@ def test_promises_hold_through_faults_and_every_sector_is_scored(tmp_path):
         intersections = pq.read_table(tmp_path / "records" / name)["intersection"]
         assert sorted(intersections.unique().to_pylist()) == list(range(5))
     assert json.loads((tmp_path / "report.json").read_text())["object_errors"]["false_per_100"] < 10
+
+
+@pytest.mark.processes
+def test_poles_that_lag_past_the_end_make_the_run_invalid(tmp_path):
+    settings = [*SMALL_SITE, "--set=generator=batched", "--set=duration_s=1"]
+    with start_command("run", *settings, "--output", tmp_path) as launcher:
+        wait_for_cluster(launcher, tmp_path)
+        processes = {child.name(): child for child in psutil.Process(launcher.pid).children()}
+        processes["poles-0"].suspend()
+        wait_until(lambda: not is_running(processes["subscribers-0"]))
+        time.sleep(1.5)  # beyond the world's last batch of frames
+        processes["poles-0"].resume()
+        assert launcher.wait(60) == 3

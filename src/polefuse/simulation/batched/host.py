@@ -35,7 +35,8 @@ class _SectorHost:
         self._routed_nodes = {node.id for node in context.site.nodes}
         self._pole_lag = LagRecorder(context, records, "poles")
         self._radio_lag = LagRecorder(context, records, "radio")
-        self._schedule_step(context.read_time_ns())
+        self._pole_time_ns = context.read_time_ns()  # to which the poles have advanced
+        self._schedule_step()
 
     def run_due_work(self) -> int:
         """Return the time until more is due, in nanoseconds."""
@@ -46,26 +47,32 @@ class _SectorHost:
         return self._loop.get_next_time_ns() - self._loop.now_ns
 
     def finish_records(self) -> None:
+        self._record_pole_lag()  # The run may have ended during a stall of this process.
         self._relay.finish_log()
         self._pole_lag.flush()
         self._radio_lag.flush()
 
-    def _schedule_step(self, start_ns: int) -> None:
-        layout = self._context.layout
+    def _record_pole_lag(self) -> None:
+        now_ns = self._context.read_time_ns()
+        self._pole_lag.record_lag(now_ns, now_ns - self._pole_time_ns)
+
+    def _schedule_step(self) -> None:
+        layout, start_ns = self._context.layout, self._pole_time_ns
         capture_ns = layout.get_capture_ns(layout.get_frame(start_ns - 1) + 1)
         end_ns = min(start_ns + self._step_ns, capture_ns + 1)
-        self._loop.call_at(end_ns - self._step_ns, self._run_step, start_ns, end_ns)
+        self._loop.call_at(end_ns - self._step_ns, self._run_step, end_ns)
 
-    def _run_step(self, start_ns: int, end_ns: int) -> None:
+    def _run_step(self, end_ns: int) -> None:
         if downlink := self._relay.receive_downlink():
             self._fleet.receive_datagrams(downlink)
         if uplink := self._fleet.take_datagrams(end_ns):
             for node in set(uplink.table["node"].tolist()) - self._routed_nodes:
                 self._add_route(node)
             self._relay.send_uplink(uplink)
-        now_ns = self._context.read_time_ns()
-        self._pole_lag.record_lag(now_ns, now_ns - start_ns)
-        self._schedule_step(end_ns)
+        self._record_pole_lag()
+        self._pole_time_ns = end_ns
+        if end_ns < self._context.end_ns:  # The world has no later frames.
+            self._schedule_step()
 
     def _add_route(self, node: int) -> None:
         for row in range(self._context.layout.pole_count):
