@@ -59,3 +59,25 @@ arguments of the kernel that sends.
 
 **Simultaneous kills came 3 s apart.** The launcher waited for each node's exit before it killed the next, and
 a process that is inside a disk write exits late. It now waits only before it alters the disk or restarts the node.
+
+## Result
+
+With both generators playing at once, the servers' CPU time differed by +1.7% at 20 Mbit/s and -1.7% at 1 Mbit/s, as means of three rounds,
+and bytes and packets by at most 1.6%. Two earlier sets ran while the host stole 10% of the CPU time, and were invalid.
+
+| Intersections | Cores, with the nodes | Generator, ms per sector-frame | Run |
+|---|---|---|---|
+| 100 | 6 | 18.2 to 20.5 | Valid |
+| 300, with TLS | 6 | 15.2 | Valid; economy plans halved the uploads |
+| 400, with TLS | 6 | 11.3 | The same |
+| 550 | 6 | Not measured | Valid; the nodes were overloaded and late, and no pole exceeded a grant |
+
+That is 3.3 to 5.9 times cheaper than the 67 ms at the start, and so misses the aim of ten. Without the world, which takes 28 ms however many
+sectors share it, a sector takes about 12 ms with full plans: 3 for selection and sealing, 3.5 for the rest of the poles and the radio, 3 for
+the subscribers and 2.5 for the recorder. Apart from selection, those profiles are flat.
+
+For 13,500 intersections on 36 nodes, `simulate init` takes 40 s, and a load machine about 35 s and 440 MB before its first frame. In each, 19 s are
+the placement of sectors, which the scenario's validation repeats. The report took 5 s for 550 intersections and 20 s, on six cores.
+
+A stall of the poles across the end of a run first hung it, because they waited for a frame after the world's last. Without that wait, the run
+passed, because the loop ended before it had sampled its lag. Both are fixed and tested.

@@ -342,7 +342,8 @@ class SectorDriver:
                 future.set_result(answer)
 
     def _start_storage_requests(self) -> None:
-        requests, self._storage_requests, local_requests = self._storage_requests, [], []
+        requests, self._storage_requests = self._storage_requests, []
+        local_requests: list[StorageRequest] = []
         for request in requests:
             if isinstance(request, BulkRequest):
                 task = self._loop.create_task(self._run_bulk_request(request))
