@@ -41,6 +41,14 @@ and three of them sometimes agreed with no shift. The reference is the calibrati
 
 An image counts as frozen only if it repeats exactly. A tolerance would also find re-encoded freezes sooner, but would make a still street blind.
 
+A test through MediaMTX found three defects.
+
+- A frozen picture that x264 encodes again has 40 to 61 distinct images, of which a slow detector sees a few per key frame. Each one that it had skipped made the camera work
+  for another 5 s. Now two new images in a row must end the fault. Over 60 s at four images a second, the share that counts as frozen rose from 0.64 to 0.76 with constant quality,
+  and from 0.48 to 0.63 with a constant bit rate. The first report still takes 14 to 22 s. A checksum of every decoded image would shorten that, and was not built.
+- A video file with under 1,000 processed images was frozen from its second pass, since all its checksums were known. Its end now clears them.
+- FFmpeg probed each connection of a 7 Hz stream for 5 s. `fpsprobesize=0` left 3.1 s, and `analyzeduration` of 0.5 s leaves 1.1 to 1.4 s.
+
 ## Time
 
 MediaMTX sent its first RTCP sender report up to 10 s after the connection, so arrival times are always needed too. The earliest arrival relative to the presentation times removes jitter and backlog.

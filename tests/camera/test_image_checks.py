@@ -69,6 +69,7 @@ def test_uniform_image_is_blind_at_once(level):
 
 def test_repeated_images_are_frozen_after_the_timeout_but_a_still_scene_is_not():
     cycle = [add_noise(BACKGROUND, seed) for seed in range(3)]
-    faults = list_faults(*6 * cycle, add_noise(BACKGROUND, 9), is_noisy=False)
-    assert faults == 13 * [None] + 5 * ["its image is frozen"] + [None]
+    skipped, *live = (add_noise(BACKGROUND, seed) for seed in range(7, 10))
+    faults = list_faults(*6 * cycle, skipped, *cycle, *live, is_noisy=False)
+    assert faults == 13 * [None] + 10 * ["its image is frozen"] + [None]
     assert not any(list_faults(*20 * [BACKGROUND]))

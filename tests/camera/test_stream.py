@@ -19,7 +19,7 @@ from polefuse.camera.stream import CaptureClock, read_images
 from polefuse.codec.bundle import load_bundle
 from polefuse.errors import InputError
 from polefuse.pole import DetectionEncoder, EncodedFrame, NoView
-from tests.support.camera import draw_scene, open_video_output, write_camera_file
+from tests.support.camera import draw_scene, open_video_output, write_camera_file, write_video
 from tests.support.commands import wait_until
 from tests.support.process_cluster import find_free_port
 
@@ -39,6 +39,18 @@ def test_capture_time_ignores_jitter_and_a_wrong_camera_clock(clock_error_s, has
         expected_s = UNIX_S + index + (0 if has_camera_time else 0.05)
         actual = clock.convert_time(index, 500 + arrival_s, UNIX_S + arrival_s)
         assert actual == (pytest.approx(expected_s, abs=0.002, rel=0), has_camera_time)
+
+
+def test_video_file_that_repeats_is_not_frozen(tmp_path, caplog):
+    caplog.set_level(logging.INFO)
+    write_video(tmp_path / "video.mp4", [draw_scene(index, PERSON_M) for index in range(4)])
+    path = write_camera_file(tmp_path, "video.mp4")
+    path.write_text(path.read_text() + "freeze_timeout_s = 1\n")
+    list(take_snapshots(path))
+    pipeline = CameraPipeline(path, DetectionEncoder(load_bundle("detections"), 0))
+    with pipeline.run_threads(threading.Event()):
+        wait_until(lambda: caplog.text.count("it has ended") >= 4, 60)
+    assert "camera north: working" in caplog.text and "is frozen" not in caplog.text
 
 
 def publish_scene(port, stop_event):

@@ -61,23 +61,37 @@ class ImageMonitor:
         self._degrees_per_px = np.degrees(scales / model.focal_length_px).clip(max=_MAX_PIXEL_DEG)
         self._freeze_timeout_s = freeze_timeout_s
         self._checksums: dict[int, None] = {}
+        self._is_frozen = self._was_new = False
         self._changed_s = self._compared_s = self._referenced_s = -math.inf
         self._mismatch, self._mismatch_count = "", _CONFIRMATION_COUNT
+
+    def forget_images(self) -> None:
+        """Treat every image as new again, for a video file that restarts."""
+        self._checksums.clear()
 
     def find_fault(self, image: Image, time_s: float) -> str | None:
         """Return why image, which is processed at the monotonic time_s, cannot be used."""
         samples = np.ascontiguousarray(image[::_SAMPLE_STRIDE, ::_SAMPLE_STRIDE, 1])
         if cv2.meanStdDev(samples)[1].item() < _MIN_CONTRAST:
             return "its image is dark or covered"
-        if (checksum := zlib.crc32(samples.data)) not in self._checksums:
-            self._checksums[checksum], self._changed_s = None, time_s
-            if len(self._checksums) > _REMEMBERED_IMAGE_COUNT:
-                del self._checksums[next(iter(self._checksums))]
-        if time_s - self._changed_s > self._freeze_timeout_s:
+        self._update_frozen_state(zlib.crc32(samples.data), time_s)
+        if self._is_frozen:
             return "its image is frozen"
         if time_s - self._compared_s >= _COMPARISON_INTERVAL_S:
             self._compare_background(_compute_spectra(image), time_s)
         return self._mismatch if self._mismatch_count >= _CONFIRMATION_COUNT else None
+
+    def _update_frozen_state(self, checksum: int, time_s: float) -> None:
+        if is_new := checksum not in self._checksums:
+            self._checksums[checksum], self._changed_s = None, time_s
+            if len(self._checksums) > _REMEMBERED_IMAGE_COUNT:
+                del self._checksums[next(iter(self._checksums))]
+        # The detector skips images, so one new checksum may belong to a frozen picture's cycle.
+        if is_new and self._was_new:
+            self._is_frozen = False
+        elif time_s - self._changed_s > self._freeze_timeout_s:
+            self._is_frozen = True
+        self._was_new = is_new
 
     def _compare_background(self, spectra: Spectra, time_s: float) -> None:
         turns_deg = (self._measure_turn_deg(spectra, item) for item in self._references)

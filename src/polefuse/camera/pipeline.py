@@ -61,7 +61,7 @@ class CalibratedCamera:
         self._input_scale = math.sqrt(math.prod(self.input_size_px) / math.prod(size_px))
         self._region = draw_region(size_px, settings.region_px)
         self.field_of_view_m = compute_field_of_view(self._model, self._region, self._input_scale)
-        self._monitor = ImageMonitor(snapshot, self._model, settings.freeze_timeout_s)
+        self.monitor = ImageMonitor(snapshot, self._model, settings.freeze_timeout_s)
         # Each keeps the tables of one conversion. Resizing is cheaper before that to RGB.
         self._resizer, self._converter = VideoReformatter(), VideoReformatter()
         self.locate_boxes(Boxes(np.array([[0.4, 0.8, 0.6, 0.9]]), np.ones(1), ["car"]))  # compiles
@@ -74,7 +74,7 @@ class CalibratedCamera:
         resized = self._resizer.reformat(frame, *self.input_size_px, threads=1)
         converted = self._converter.reformat(resized, format="rgb24", threads=1)
         image = np.asarray(converted.to_ndarray(), np.uint8)
-        if fault := self._monitor.find_fault(image, time_s):
+        if fault := self.monitor.find_fault(image, time_s):
             return fault
         try:
             return self.locate_boxes(self._detector.detect_boxes(image))
@@ -164,6 +164,8 @@ class CameraPipeline:
     def _submit_item(self, camera: CalibratedCamera, item: VideoImage | StreamError) -> None:
         name = camera.settings.name
         if isinstance(item, StreamError):
+            if not camera.settings.is_stream:
+                camera.monitor.forget_images()
             self._report_fault(camera, f"its source is lost: {item}")
         elif isinstance(detections := camera.process_frame(item.frame, time.monotonic()), str):
             self._report_fault(camera, detections)

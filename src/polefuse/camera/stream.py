@@ -14,7 +14,12 @@ import av
 from polefuse.camera.settings import CameraSettings
 
 # Over UDP, a lost packet would smear the image until the next key frame.
-_RTSP_OPTIONS: Final = {"rtsp_transport": "tcp", "allowed_media_types": "video"}
+# By default, FFmpeg probes each connection for up to 5 s, during which the camera is blind.
+_RTSP_OPTIONS: Final = {
+    "rtsp_transport": "tcp",
+    "allowed_media_types": "video",
+    "analyzeduration": "500000",  # microseconds
+}
 _TIMEOUTS_S: Final = (10.0, 2.0)  # to connect, and for each packet
 _RETRY_INTERVAL_S: Final = 1.0
 # A connection starts with buffered images, whose delay shows only once current ones arrive.
