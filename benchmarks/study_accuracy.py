@@ -114,8 +114,8 @@ class TrueHazards:
         return max((self.lengths[label] for label in labels), default=0)
 
 
-def run_query(command, archive, frames):
-    arguments = [command, str(archive), f"--from={frames.start}", f"--to={frames.stop}"]
+def run_query(command, archive, frames, *options):
+    arguments = [command, str(archive), f"--from={frames.start}", f"--to={frames.stop}", *options]
     output = subprocess.check_output([sys.executable, "-m", "polefuse", *arguments], text=True)
     return list(csv.DictReader(output.splitlines()))
 
@@ -127,7 +127,8 @@ def score_archive(directory):
         objects["frame"].min() + START_MARGIN_FRAMES, objects["frame"].max() - END_MARGIN_FRAMES
     )
     expected, found, sums = count_true_passages(objects, frames), Counter(), Counter()
-    for row in run_query("counts", directory / "archive", frames):
+    for row in run_query("counts", directory / "archive", frames, "--bin=total"):
+        sums.update(rows=1, observed=float(row["observed_share"]))
         found[int(row["intersection"]), row["leg"], row["movement"], row["class"]] += int(
             row["volume"] or 0
         )
@@ -135,6 +136,7 @@ def score_archive(directory):
         kind = "pedestrian" if key[2] == "crosswalk" else "vehicle"
         sums[f"{kind}s"] += expected[key]
         sums[f"{kind}_errors"] += abs(expected[key] - found[key])
+        sums[f"{kind}_surplus"] += max(found[key] - expected[key], 0)
     truth = TrueHazards(read_columns(directory / "records/truth_hazards"), frames)
     tracks, matched = read_columns(directory / "archive/tracks"), set()
     for row in run_query("conflicts", directory / "archive", frames):
@@ -191,10 +193,10 @@ def fit_weights(runs):
     features = np.column_stack([features, np.ones(len(features))])
     lengths = np.array([truth.get_length(item) for _, labels, truth in runs for item in labels])
     signs = np.where(lengths >= MIN_CONFLICT_FRAMES, 1, -1)
-    weights = minimize(
-        lambda w: np.logaddexp(0, -signs * (features @ w)).sum() + w[:-1] @ w[:-1],
-        np.zeros(features.shape[1]),
-    ).x
+    # A collision course that is shorter than a conflict may be reported or not.
+    signed = (signs[:, None] * features)[(lengths == 0) | (signs > 0)]
+    start = np.zeros(features.shape[1])
+    weights = minimize(lambda w: np.logaddexp(0, -signed @ w).sum() + w[:-1] @ w[:-1], start).x
     print(dict(zip([*FEATURE_NAMES, "bias"], weights.round(2).tolist(), strict=True)))
     conflicts = [
         {(run, label) for label in item & truth.conflicts}
@@ -202,7 +204,7 @@ def fit_weights(runs):
         for item in labels
     ]
     conflict_count = sum(len(truth.conflicts) for _, _, truth in runs)
-    for threshold in np.arange(0.1, 0.65, 0.05):
+    for threshold in np.arange(0.3, 0.75, 0.05):
         rows = np.flatnonzero(expit(features @ weights) > threshold)
         recall = len(set().union(*(conflicts[row] for row in rows))) / conflict_count
         shares = recall, (lengths[rows] > 0).mean(), (signs[rows] > 0).mean()
@@ -230,7 +232,9 @@ def print_scores(name, sums):
         return sums[numerator] / sums[denominator] if sums[denominator] else np.nan
 
     print(
-        f"{name}: {sums['vehicles']:,} vehicles, error {divide('vehicle_errors', 'vehicles'):.2%}; "
+        f"{name}: {sums['vehicles']:,} vehicles, error {divide('vehicle_errors', 'vehicles'):.2%} "
+        f"({divide('vehicle_surplus', 'vehicles'):.2%} surplus), "
+        f"{divide('observed', 'rows'):.1%} observed; "
         f"{sums['pedestrians']:,} crossings, "
         f"error {divide('pedestrian_errors', 'pedestrians'):.1%}; "
         f"{sums['conflicts']:,} conflicts, recall {divide('found', 'conflicts'):.1%}, "

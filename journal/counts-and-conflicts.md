@@ -50,3 +50,20 @@ time to collision. That cut the reports below 0.1 s from 9 to 4 in 570 s of 25 i
 
 The crosswalk counts first seemed 2 to 3.5% wrong. Nearly all of that was my scorer, which counted a jaywalker each time that they wavered across the
 road's middle. It now requires 2.5 m on each side, as the counter does.
+
+## The second fit
+
+With a threshold for 88% recall, two new seeds with failovers had only 89.3 and 89.4% precision. The model was fitted again on seeds 7304 (with failovers), 7106 and 7107, each scored by a fit of the
+other two:
+
+| Change | Precision at 87% recall |
+|---|--:|
+| None | 92.4% |
+| Leave collision courses below 5 frames out of the fit, instead of calling them false | 93.0% |
+| Also whether one is a pedestrian | 94.0% |
+| Instead, the separation capped at 0.3 m | 93.4% |
+| Instead, whether one is longer than 7 m | 93.8% |
+| All three features (used) | 94.5% |
+| Seven more: mean scores, speeds, the time to collision | 94.2% |
+
+The weights depend on the live hazard scores, so fit them again when fusion or its alarms change.

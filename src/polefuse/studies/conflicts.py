@@ -22,9 +22,9 @@ CONFLICT: Final = np.dtype(
     + [(name, "f8") for name in ("severity", "x_m", "y_m")]
 )
 # The log odds that an episode is a conflict, from `python -m benchmarks.study_accuracy --fit`.
-_FEATURE_WEIGHTS: Final = np.array([0.19, 1.58, 1.1, -1.43, 0.59, 0.28, 1.23])
-_BIAS: Final = -9.07
-MIN_PROBABILITY: Final = 0.28
+_FEATURE_WEIGHTS: Final = np.array([0.1, 1.71, 1.51, -1.6, 0.85, 0.39, 2.06, 0.47, 2.23, -0.57])
+_BIAS: Final = -12.76
+MIN_PROBABILITY: Final = 0.52
 _MASSES_KG: Final = np.array([1500.0, 9000.0, 14000.0, 90.0, 75.0])  # by class index
 _SEVERITY_TIME_S: Final = 1.0
 

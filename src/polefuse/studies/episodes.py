@@ -9,7 +9,7 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import BUS, SCORED_RADIUS_M
+from polefuse.constants import BUS, PEDESTRIAN, SCORED_RADIUS_M
 from polefuse.fusion.collision import HAZARD_HORIZON_S, Box, compute_gap, estimate_time_to_collision
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.row_types import Rows
@@ -31,6 +31,9 @@ FEATURE_NAMES: Final = (
     "separation_m",  # the least actual gap; boxes that overlap are usually misplaced
     "slower_speed_m_s",
     "log_track_frames",  # of the shorter trajectory
+    "has_pedestrian",
+    "contact_m",  # separation_m, up to _POSITION_ERROR_M
+    "has_long_vehicle",  # whose box errs most
 )
 # frame has the least time to collision.
 EPISODE: Final = np.dtype(
@@ -45,6 +48,7 @@ _MAX_UNSMOOTHED_GAP_M: Final = 0.7
 _MAX_CLOSING_M_PER_FRAME: Final = 4.0
 _SCAN_STEP_FRAMES: Final = 3
 _MIN_SMOOTHED_FRAMES: Final = 0.5
+_LONG_VEHICLE_M: Final = 7.0
 _SUSTAINED_FRAMES: Final = 5
 # The least time to collision is that of the frames with this share of the highest weight.
 _MIN_WEIGHT_SHARE: Final = 0.7
@@ -134,10 +138,8 @@ def _summarize_series(series: Rows, first_frame: int, episode: Any) -> None:
     smoothed_frames = live_frames = sustained_score = max_weight = 0.0
     sustained_gap_m = 1.0
     for index, item in enumerate(series):
-        smoothed_frames, live_frames = (
-            smoothed_frames + item["weight"],
-            live_frames + item["live_score"],
-        )
+        smoothed_frames += item["weight"]
+        live_frames += item["live_score"]
         item["weight"] *= item["live_score"] + 0.05
         if item["separation_m"] < _POSITION_ERROR_M:  # A contact would be a guess.
             item["weight"] *= _CONTACT_WEIGHT
@@ -146,20 +148,16 @@ def _summarize_series(series: Rows, first_frame: int, episode: Any) -> None:
             score, gap_m = 1.0, -1.0
             for later in series[index : index + _SUSTAINED_FRAMES]:
                 score, gap_m = min(score, later["live_score"]), max(gap_m, later["gap_m"])
-            sustained_score, sustained_gap_m = (
-                max(sustained_score, score),
-                min(sustained_gap_m, gap_m),
-            )
+            sustained_score = max(sustained_score, score)
+            sustained_gap_m = min(sustained_gap_m, gap_m)
     episode["min_time_to_collision_s"] = math.inf
     for index, item in enumerate(series):
         if (
             item["weight"] >= _MIN_WEIGHT_SHARE * max_weight
             and item["time_s"] < episode["min_time_to_collision_s"]
         ):
-            episode["min_time_to_collision_s"], episode["frame"] = (
-                item["time_s"],
-                first_frame + index,
-            )
+            episode["min_time_to_collision_s"] = item["time_s"]
+            episode["frame"] = first_frame + index
     features = episode["features"]
     features[0], features[1] = math.log(smoothed_frames + 1e-9), math.log(live_frames + 0.2)
     features[2], features[3] = sustained_score, sustained_gap_m
@@ -200,13 +198,14 @@ def _judge_episode(
         else:
             item["gap_m"] = max(item["gap_m"], _MAX_GAP_M)
     _summarize_series(series[: stop - start], start, episode)
-    a, b = (
-        smooth_box(samples, first, episode["frame"]),
-        smooth_box(samples, second, episode["frame"]),
-    )
+    a = smooth_box(samples, first, episode["frame"])
+    b = smooth_box(samples, second, episode["frame"])
     features = episode["features"]
     features[4], features[5] = max(separation_m, -0.5), min(get_speed(a), get_speed(b), 3.0)
     features[6] = math.log(min(first["frame_count"], second["frame_count"], 50))
+    features[7] = max(first["class_index"], second["class_index"]) == PEDESTRIAN
+    features[8] = min(features[4], _POSITION_ERROR_M)
+    features[9] = max(first["length_m"], second["length_m"]) > _LONG_VEHICLE_M
 
 
 @kernel
