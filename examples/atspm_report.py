@@ -1,14 +1,27 @@
 """Computes signal performance measures from the directory of `polefuse ntcip --log`.
 
-Usage: python atspm_report.py LOG_DIRECTORY OUTPUT_DIRECTORY
+Usage: python atspm_report.py LOG_DIRECTORY... OUTPUT_DIRECTORY
+Give the directories of the primary and of the standby, since each has a part of the log.
 It needs `pip install atspm "duckdb<2"`, and not polefuse.
 """
 
 import sys
+from pathlib import Path
 
+import duckdb
 from atspm import SignalDataProcessor
 
-log_directory, output_directory = sys.argv[1:]
+*log_directories, output_directory = sys.argv[1:]
+
+
+def read_table(name):
+    """Return the distinct rows of that table in all log directories."""
+    paths = [str(path) for item in log_directories for path in Path(item, name).glob("*.csv")]
+    if not paths:
+        sys.exit(f"no file {name}/*.csv is in {log_directories}")
+    return duckdb.read_csv(paths).distinct().df()
+
+
 split_failures = {
     "red_time": 5,
     "red_occupancy_threshold": 0.8,
@@ -16,8 +29,8 @@ split_failures = {
     "by_approach": True,
 }
 SignalDataProcessor(
-    raw_data=f"{log_directory}/events/*.csv",
-    detector_config=f"{log_directory}/detectors/*.csv",
+    raw_data=read_table("events"),
+    detector_config=read_table("detectors"),
     bin_size=15,
     output_dir=output_directory,
     output_format="csv",

@@ -38,12 +38,13 @@ def test_atspm_measures_what_the_controller_did(tmp_path):
             signal.controller.get_value((1, 3, 6, 1, 4, 1, 1206, 4, 2, 1, 1, 4, 1, 4, 1)) >> 1 & 1
         )
     signal.run_until(200)
-    log = SignalLog(tmp_path / "log")
-    log.set_zones(5, None, signal.map.zones)
-    for record in signal.records:
-        log.add_record(5, record)
-    asyncio.run(log.flush_records())
-    command = [os.environ["ATSPM_PYTHON"], SCRIPT_PATH, tmp_path / "log", tmp_path]
+    directories = tmp_path / "primary", tmp_path / "standby"
+    for index, log in enumerate(map(SignalLog, directories)):
+        log.set_zones(5, None, signal.map.zones)
+        for record in signal.records[index::2]:
+            log.add_record(5, record)
+        asyncio.run(log.flush_records())
+    command = [os.environ["ATSPM_PYTHON"], SCRIPT_PATH, *directories, tmp_path]
     subprocess.run(command, check=True)
 
     def read_rows(name):

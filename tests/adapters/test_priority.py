@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from polefuse.adapters.controller_file import PrioritySettings
+from polefuse.adapters.signal_log.records import Event
 from polefuse.simulation.signals.timing import Interval
 from tests.support.adapters.virtual_signal import (
     START_S,
@@ -196,3 +197,15 @@ def test_random_faults_leave_no_request_duplicated_or_standing(seed):
         signal.run_until(signal.time_s + choices.uniform(0, 2))
     signal.run_until(max(signal.time_s, 13) + 8)
     assert signal.max_open_count <= 1 and not signal.list_open_strategies()
+
+
+@pytest.mark.parametrize("fault", ["restart", "pause"])
+@pytest.mark.parametrize(("start_s", "duration_s"), [(1, 8), (6, 8), (6, 20)])
+def test_log_has_one_check_in_and_one_check_out_across_a_handover(fault, start_s, duration_s):
+    signal = run_signal(BUS, 0)
+    signal.start_adapter("standby")
+    signal.run_until(start_s)
+    apply_fault(signal, fault, duration_s)
+    signal.run_until(32)
+    codes = [item.code for item in signal.records if isinstance(item, Event) and item.code > 100]
+    assert codes == [112, 115]

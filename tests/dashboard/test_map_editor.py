@@ -1,6 +1,7 @@
 """The map editor and `polefuse map propose`, over simulated traffic."""
 
 import json
+import re
 
 import pytest
 
@@ -66,6 +67,7 @@ def test_zone_lights_up_before_an_admin_saves_it(page, cluster):
     page.locator("[name=name]").fill("<b>all</b>")
     expect(page.locator("#features path").last).to_have_class("is-occupied")
     expect(page.locator(".is-occupied")).to_have_count(1)
+    expect(page.locator("#handles text").first).to_have_text(re.compile(r"49\.[3-7] m"))
     page.locator("#save-map").click()
     expect(page.locator("#save-state")).to_have_text("Saving needs an admin token.")
     page.mouse.move(*locate_point(page, (0, 35)))
@@ -102,4 +104,4 @@ def test_invalid_or_overtaken_map_is_refused_and_stays_in_the_editor(page, clust
 def test_proposal_is_a_valid_map(cluster, tmp_path):
     cluster.run_command("map", "propose", "0", "--output", path := tmp_path / "map.geojson")
     assert json.loads(path.read_text())["type"] == "FeatureCollection"
-    cluster.run_command("map", "check", path)
+    cluster.run_command("map", "check", path, "--intersection", "0")

@@ -48,7 +48,7 @@ def test_table_editor_may_write_text_empty_cells_styles_and_heights():
         feature["id"] = "4f0c"
     features[0]["properties"] |= {"intersection": "Crossing 0", "kind": "Approach "}
     features[1]["geometry"]["coordinates"][0].append(12.5)
-    features[2]["properties"]["movements"] = ["left", "u_turn"]
+    features[2]["properties"]["movements"] = "Left; U_turn"
     change = read_change(format_collection(features))
     actual = json.loads(change.arrays[0])
     assert [feature["properties"].pop("stroke-width") for feature in actual] == [2] * 4
@@ -74,7 +74,7 @@ def test_layers_in_separate_files_need_not_name_the_given_intersection():
     for feature in build_south_approach(priority_strategy=1, intersection=None):
         reader.add_text("layer", json.dumps(feature))
     assert len(json.loads(reader.build_change().arrays[0])) == 2
-    with pytest.raises(InputError, match="unknown intersection 'id:1'"):
+    with pytest.raises(InputError, match="unknown intersection 1"):
         reader.add_text("layer", json.dumps(build_feature("ignore", ZONE_M, intersection=1)))
 
 
@@ -98,7 +98,8 @@ def build_detector(points_m=ZONE_M, **properties):
         (build_detector(detector=256), "detector = 256"),
         (build_detector(delay_s="1,5"), "delay_s = '1,5'"),
         (build_detector(delay_s="nan"), "delay_s = 'nan'"),
-        (build_detector(classes="bus, tram"), "'tram'"),
+        (build_detector(classes="bus, tram"), "'bus, tram': expected car, truck, bus"),
+        (build_south_approach()[0], "lies in another approach"),
         (build_detector(min_speed_m_s=5, max_speed_m_s=2), "must exceed min_speed_m_s"),
         (build_detector(mode="pulse", extension_s=1), "extension_s does not apply"),
         (build_detector(build_rectangle(0, -60, 3, -10)), "results cover only 40 m"),

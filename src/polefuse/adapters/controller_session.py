@@ -27,6 +27,8 @@ from polefuse.results.schema import DetectedObject, Result
 _MAX_TIMER_S: Final = 0.1
 # A new process needs this time to find the bus for which its predecessor has a request.
 _FIRST_SWEEP_DELAY_S: Final = 1.5
+# A process that has not run for longer may have been replaced meanwhile, and counts as new.
+_MAX_STALL_S: Final = 0.5
 
 
 class SessionOptions(NamedTuple):
@@ -75,7 +77,7 @@ class ControllerSession:
             )
         self._requesters: dict[int, PriorityRequester] = {}  # by strategy
         self._swept_lease_s: float | None = None  # the start of the lease that has had sweeps
-        self._first_sweep_s = now_s + _FIRST_SWEEP_DELAY_S
+        self._first_sweep_s, self._advanced_s = now_s + _FIRST_SWEEP_DELAY_S, now_s
         self._projection, self._queues = LocalProjection(0, 0), QueueMeter(IntersectionMap(), 0)
         self._newest: tuple[Result, float, float] | None = None  # with unix_s and now_s
         self._unix_s, self._has_map = 0.0, False
@@ -160,15 +162,17 @@ class ControllerSession:
     def advance_time(self, unix_s: float, now_s: float) -> float:
         """Queue the datagrams that are due, and return the monotonic time of the next call."""
         self._unix_s, due_s, is_suspended = unix_s, now_s + _MAX_TIMER_S, now_s < self.resume_s
+        if now_s - self._advanced_s > _MAX_STALL_S:
+            self._first_sweep_s = now_s + _FIRST_SWEEP_DELAY_S
+            self._discard_requests()
+        self._advanced_s = now_s
         if self._recorder:
             self._recorder.is_paused = is_suspended
             self._recorder.record_faults(now_s, unix_s)
         if is_suspended:
             self.lease.restart_timeout(now_s)
             self._writer.skip_writes(now_s)
-            for requester in self._requesters.values():
-                requester.discard_state()
-            self._swept_lease_s = None
+            self._discard_requests()
             return min(due_s, self.resume_s)
         if not self.client.addresses:
             return due_s
@@ -182,6 +186,11 @@ class ControllerSession:
         if self._buses:
             self._request_priority(self._buses, unix_s, now_s)
         return due_s
+
+    def _discard_requests(self) -> None:
+        for requester in self._requesters.values():
+            requester.discard_state()
+        self._swept_lease_s = None
 
     def _request_priority(self, buses: BusTracker, unix_s: float, now_s: float) -> None:
         demands = {} if self._writer.is_stopping else buses.list_demands(now_s)

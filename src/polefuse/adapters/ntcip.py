@@ -43,7 +43,7 @@ class ControllerDriver:
         self._link = ControllerLink(settings.host, settings.port, self._receive_datagram)
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = 0.0  # when it expires
-        self._error = "no write yet"
+        self._error, self._is_suspended = "no write yet", False
         self._refusals: list[str] = []
 
     @property
@@ -124,6 +124,9 @@ class ControllerDriver:
 
     def _log_errors(self) -> None:
         lease, now_s = self.session.lease, time.monotonic()
+        if self._is_suspended != (is_suspended := now_s < self.session.resume_s):
+            self._is_suspended = is_suspended
+            self.log_change("is left to the primary" if is_suspended else "is taken over")
         error = lease.refusal or ("" if now_s < lease.end_s else self._error)
         if self.session.has_heartbeat and lease.is_silent(now_s):
             error = self._link.error or "no response"

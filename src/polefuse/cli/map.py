@@ -18,7 +18,7 @@ from polefuse.cli.admin_options import edit_running_site, report_progress, requi
 from polefuse.client import Client
 from polefuse.client.maps import fetch_intersection_document, fetch_site_map
 from polefuse.client.names import fetch_intersection_names
-from polefuse.config.files import read_file, replace_file
+from polefuse.config.files import replace_file
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.topology import SiteTime
@@ -46,11 +46,22 @@ OutputOption = Annotated[
 ]
 
 
+def _read_text(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    except UnicodeError:
+        raise InputError(
+            f"{path}: GeoJSON must be text in UTF-8; save it in that encoding"
+        ) from None
+
+
 def _read_files(site: Site, paths: list[Path], intersection: str | None) -> dict[int, bytes]:
     only_intersection = None if intersection is None else site.get_intersection(intersection)
     reader = MapReader(site.iterate_intersections(), only_intersection)
     for path in paths:
-        reader.add_text(str(path), read_file(path, str))
+        reader.add_text(str(path), _read_text(path))
     change = reader.build_change()
     if keys := sorted(change.unused_keys):
         report_progress(f"These properties are kept, but have no effect: {', '.join(keys):.500}")
@@ -110,6 +121,8 @@ def check_map(
 ) -> None:
     """Validate files against site.toml. This needs no running node, and changes nothing."""
     arrays = _read_files(SiteDirectory(site).load_site(), paths, intersection)
+    if not arrays:
+        raise InputError("the files have no features")
     report_progress(f"The map of {len(arrays)} intersection(s) is valid.")
 
 

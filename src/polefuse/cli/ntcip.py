@@ -1,5 +1,6 @@
 """polefuse ntcip"""
 
+import logging
 import os
 import re
 from pathlib import Path
@@ -65,6 +66,7 @@ def run_command(
         from polefuse.adapters.fleet import FleetOptions, drive_controllers
         from polefuse.adapters.priority.feeds import FeedSources
 
+    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%dT%H:%M:%S%z")
     controllers = load_controllers(controller_paths)
     feeds = None
     if feed_locations:

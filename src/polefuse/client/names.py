@@ -8,12 +8,14 @@ from http import HTTPStatus
 from polefuse.client.client import Client
 from polefuse.client.connection import RequestError
 from polefuse.config.site import Intersection, find_by_name_or_id
+from polefuse.errors import InputError
 
 
 class IntersectionNames:
-    """names is by intersection ID."""
+    """names is by intersection ID. With is_limited, it has only those that a token may read."""
 
-    def __init__(self, names: Mapping[int, str]) -> None:
+    def __init__(self, names: Mapping[int, str], is_limited: bool = False) -> None:
+        self._is_limited = is_limited
         self.ids, self._names = sorted(names), set(names.values())
         self._matches = defaultdict[str, list[Intersection]](list)
         for key, name in names.items():
@@ -26,6 +28,8 @@ class IntersectionNames:
         # A removed intersection is not listed, and its results stay readable by ID.
         if number and name_or_id not in self._names:
             return int(number[1])
+        if self._is_limited and name_or_id not in self._matches:
+            raise InputError(f"unknown intersection {name_or_id!r}, or the token may not read it")
         return find_by_name_or_id("intersection", self._matches.get(name_or_id, []), name_or_id).id
 
 
@@ -36,5 +40,5 @@ async def fetch_intersection_names(client: Client) -> IntersectionNames:
     except RequestError as error:
         if error.http_status != HTTPStatus.FORBIDDEN:
             raise
-        return IntersectionNames(error.intersection_names)
+        return IntersectionNames(error.intersection_names, is_limited=True)
     return IntersectionNames({item.id: item.name for s in sectors for item in s.intersections})

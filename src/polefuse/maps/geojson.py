@@ -220,6 +220,8 @@ class MapReader:
             return only
         is_number = type(value) in (int, float) and value == int(value)
         key = f"id:{int(value)}" if is_number else str(value)
+        if key not in self._namesakes:
+            raise InputError(f"unknown intersection {value!r:.60}")
         intersection = find_by_name_or_id("intersection", self._namesakes.get(key, []), key)
         if only and intersection.id != only.id:
             raise InputError(f"it belongs to intersection {intersection.id}, not to {only.id}")

@@ -19,6 +19,7 @@ from polefuse.config.geography import LocalProjection
 from polefuse.errors import InputError
 from polefuse.maps.documents import Feature, Geometry
 from polefuse.maps.properties import (
+    CHOICES,
     LIST_KEYS,
     PROPERTY_TYPES,
     ApproachProperties,
@@ -153,11 +154,15 @@ class _Shape(NamedTuple):
     geometry: shapely.Geometry
 
 
+def _split_choices(key: str, text: str) -> str | list[str]:
+    return re.findall(r"[^\s,;]+", text.lower()) if key in LIST_KEYS else text.strip().lower()
+
+
 def decode_properties(properties: dict[str, Any]) -> Properties:
     """Return those of properties that apply to their kind. Numbers may be text."""
     properties_type = PROPERTY_TYPES[properties["kind"]]
     values = {
-        key: re.findall(r"[^\s,;]+", value) if key in LIST_KEYS and type(value) is str else value
+        key: _split_choices(key, value) if key in CHOICES and type(value) is str else value
         for key, value in properties.items()
         if key in properties_type.__struct_fields__
     }
@@ -166,6 +171,8 @@ def decode_properties(properties: dict[str, Any]) -> Properties:
     except msgspec.ValidationError as error:
         message, _, path = str(error).partition(" - at `$.")
         if key := re.match(r"\w*", path)[0]:  # type: ignore[index]
+            if key in CHOICES:
+                message = f"expected {', '.join(CHOICES[key])}"
             message = f"{key} = {properties[key]!r:.60}: {message}"
         raise InputError(message) from None
 
@@ -256,6 +263,9 @@ def _require_unique_names(shapes: Sequence[_Shape], names: Sequence[str]) -> Non
 
 
 def _build_approaches(shapes: dict[str, list[_Shape]]) -> tuple[Approach, ...]:
+    for first, second in itertools.combinations(shapes["approach"], 2):
+        if first.geometry.contains(shapely.centroid(second.geometry)):
+            raise FeatureError(second.feature_index, "its middle lies in another approach")
     lines, approaches = _assign_stop_lines(shapes["approach"], shapes["stop_line"]), []
     for index, shape in enumerate(shapes["approach"]):
         properties: ApproachProperties = shape.properties

@@ -1,6 +1,6 @@
 """The properties of each kind of feature."""
 
-from typing import Annotated, Final, Literal
+from typing import Annotated, Final, Literal, get_args
 
 from msgspec import Meta
 
@@ -9,6 +9,7 @@ from polefuse.config.site import Name, Record
 DetectorKind = Literal["vehicle", "pedestrian"]
 ClassName = Literal["car", "truck", "bus", "cyclist", "pedestrian"]
 Movement = Literal["left", "through", "right", "u_turn"]
+Mode = Literal["presence", "pulse"]
 Number = Annotated[int, Meta(ge=1, le=255)]  # of a phase, a detector or a strategy
 Bearing = Annotated[float, Meta(ge=0, le=360)]
 Speed = Annotated[float, Meta(ge=0, le=100)]
@@ -54,7 +55,7 @@ class DetectorProperties(Properties, frozen=True, kw_only=True):
     # The time in which a vehicle reaches the stop line at its present speed.
     min_arrival_s: Duration | None = None
     max_arrival_s: Duration | None = None
-    mode: Literal["presence", "pulse"] = "presence"
+    mode: Mode = "presence"
     delay_s: Duration = 0.0
     extension_s: Duration = 0.0
     # These two only describe the detector in the event log.
@@ -84,6 +85,11 @@ PROPERTY_TYPES: Final[dict[str, type[Properties]]] = {
     "detector": DetectorProperties,
     "pedestrian_detector": DetectorProperties,
     "ignore": Properties,
+}
+CHOICES: Final = {
+    "movements": get_args(Movement),
+    "classes": get_args(ClassName),
+    "mode": get_args(Mode),
 }
 # A file holds these as text with commas, because every editor can show that.
 LIST_KEYS: Final = ("movements", "classes")

@@ -80,6 +80,7 @@ class PriorityRequester:
         self._sent_s = self._turn_start_s = self._handover_end_s = -math.inf
         self._sequence: int | None = None  # of the present demand
         self._demand_start_s = -math.inf
+        self._has_cancelled = self._is_request_unanswered = False  # since the last _Step.NONE
         # When to withdraw a request that this process does not know of.
         self._sweep_times_s: list[float] = []
 
@@ -143,6 +144,7 @@ class PriorityRequester:
 
     def _select_step(self, demand: Demand | None, now_s: float) -> None:
         if self._step is _Step.NONE:
+            self._has_cancelled = self._is_request_unanswered = False
             if demand:
                 self._step, self._demand, self._due_s = _Step.PROBE, demand, now_s
             elif self._sweep_times_s and now_s >= self._sweep_times_s[0]:
@@ -155,9 +157,7 @@ class PriorityRequester:
             # This withdrawal replaces the sweeps that are due. The primary may also be requesting.
             is_shared = self._is_standby or bool(self._sweep_times_s)
             self._sweep_times_s = [now_s + _SWEEP_DELAY_S] * is_shared
-            if self.is_requesting:
-                self.is_requesting = False
-                self._report_change(False)
+            self.is_requesting = False
 
     def _find_turn_start_s(self, now_s: float, unix_s: float) -> float:
         """Return when this process's latest turn began."""
@@ -186,7 +186,7 @@ class PriorityRequester:
         self._exchange, self._sent_s = None, -math.inf
         if self._step is _Step.REQUEST:
             self._step, self._due_s = _Step.PROBE, now_s + _RETRY_INTERVAL_S
-            self._sweep_times_s = [now_s + _SWEEP_DELAY_S]
+            self._sweep_times_s, self._is_request_unanswered = [now_s + _SWEEP_DELAY_S], True
 
     def _handle_answer(self, exchange: Exchange, now_s: float) -> None:
         if exchange is not self._exchange:
@@ -198,6 +198,10 @@ class PriorityRequester:
             self._step, self._sent_s = _Step.REQUEST if is_absent else _Step.UPDATE, -math.inf
         elif step is _Step.CANCEL:
             self._step = _Step.NONE if error == NO_SUCH_NAME else _Step.CLEAR
+            # The process that ends a request reports that, whichever has made it.
+            if not (error or self._has_cancelled):
+                self._has_cancelled = True
+                self._report_change(False)
         elif step is _Step.CLEAR:
             # The controller refuses it until it has ended the strategy.
             self._step = _Step.NONE if is_absent else _Step.CANCEL
@@ -208,6 +212,6 @@ class PriorityRequester:
                 self.refusal = f"{error} for a priority {step.value}"
         else:
             self._step, self.refusal = _Step.UPDATE, ""
-            if step is _Step.REQUEST and not self.is_requesting:
+            if not self.is_requesting and (step is _Step.REQUEST or self._is_request_unanswered):
                 self._report_change(True)
             self.is_requesting = True

@@ -1,7 +1,7 @@
 // The map editor's picture, and the pointer's actions on it. SVG's y axis points south.
 
 import { getColor } from "./canvas.js";
-import { getElement } from "./dom.js";
+import { getElement, setText } from "./dom.js";
 import { listCorners, listLines, listOccupancy } from "./map_geometry.js";
 
 const HANDLE_RADIUS_PX = 6;
@@ -15,6 +15,7 @@ const [MIN_VIEW_M, MAX_VIEW_M] = [10, 600];
 const LAYER_KINDS = ["approach", "ignore", "lane", "crosswalk"];
 
 const formatPoints = (points) => points.map(([x, y]) => `${x},${-y}`).join(" ");
+const formatDistance = ([x, y], [otherX, otherY]) => `${Math.hypot(x - otherX, y - otherY).toFixed(1)} m`;
 export const getMinPointCount = (kind) => (kind === "stop_line" ? 2 : 3);
 
 function createShape(tag, attributes) {
@@ -41,7 +42,7 @@ export class MapDrawing {
   constructor(handleChange) {
     this.#handleChange = handleChange;
     this.#svg.addEventListener("pointerdown", (event) => event.button === 0 && this.#draft && this.#startGesture(event));
-    this.#svg.addEventListener("pointermove", (event) => this.#drawOutline([this.#locatePointer(event)]));
+    this.#svg.addEventListener("pointermove", (event) => this.#followPointer(this.#locatePointer(event)));
     this.#svg.addEventListener("contextmenu", (event) => this.#deletePoint(event));
     this.#svg.addEventListener("wheel", (event) => this.#zoomView(event), { passive: false });
   }
@@ -109,6 +110,12 @@ export class MapDrawing {
       .forEach((isOccupied, index) => this.#paths[index]?.classList.toggle("is-occupied", isOccupied));
   }
 
+  #followPointer(point) {
+    const edge = this.#points.length ? `; ${formatDistance(point, this.#points.at(-1))} from the last point` : "";
+    setText("pointer-position", `${point[0].toFixed(1)} m east, ${point[1].toFixed(1)} m north${edge}`);
+    this.#drawOutline([point]);
+  }
+
   #drawOutline(extraPoints = []) {
     getElement("draft").setAttribute("points", this.kind ? formatPoints([...this.#points, ...extraPoints]) : "");
   }
@@ -125,7 +132,12 @@ export class MapDrawing {
     for (const line of feature ? listLines(feature.geometry) : []) {
       line.map(projection.project).forEach((point, index, points) => {
         const middle = point.map((value, axis) => (value + points.at(index - 1)[axis]) / 2);
-        if (index > 0 || feature.properties.kind !== "stop_line") addHandle(middle, { line, index, isMidpoint: true });
+        if (index > 0 || feature.properties.kind !== "stop_line") {
+          const label = createShape("text", { x: middle[0] + 1.5 * r, y: -middle[1] - r, "font-size": 2 * r });
+          label.textContent = formatDistance(point, points.at(index - 1));
+          handles.push(label);
+          addHandle(middle, { line, index, isMidpoint: true });
+        }
         addHandle(point, { line, index });
       });
     }
