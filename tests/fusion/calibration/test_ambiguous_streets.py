@@ -22,6 +22,7 @@ def reconcile_survey(site, end_s):
         ]
         if health.has_proposal.any():
             site.run_frames(50)  # Least squares refines the proposal.
+            assert site.get_fusion().pole_health.is_misaligned.any()
             accept_proposals(site)
             assert measure_applied_disagreement(site, 1) < 0.6
             return True

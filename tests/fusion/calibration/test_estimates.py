@@ -33,6 +33,7 @@ from tests.support.fusion.proposals import (
     measure_displacements,
 )
 from tests.support.fusion.scenes import BUNDLE, score_frames, select_rows
+from tests.support.known_issues import mark_known_issue
 
 FAULTY_ROWS = [0, 5, 10, 15]  # one pole of each intersection
 IS_FAULTY = np.isin(np.arange(16), FAULTY_ROWS)
@@ -100,8 +101,16 @@ def test_wrong_survey_of_one_pole_in_four_is_excluded_and_proposed(angle_deg, of
     assert not exclusions[:, ~IS_FAULTY].any()
     np.testing.assert_equal(exclusions[-1], IS_FAULTY)
     assert not health.is_doubtful.any() and health.road_user_counts[IS_FAULTY].all()
-    assert_matches_healthy_results(results, 100)
+    assert_matches_healthy_results(results, 50)
     assert_matches_healthy_results(fuse_batches(accept_health(layout, health), batches)[1], 30)
+
+
+@mark_known_issue("the exclusion takes up to 5 s")
+def test_large_survey_error_spoils_no_result_after_3_s():
+    layout, batches, _ = simulate_world()
+    for error in ((5, (24, -18)), (-40, (-4, 4)), (90, (0, 0))):
+        results = fuse_batches(survey_wrongly(layout, IS_FAULTY, *error), batches)[1]
+        assert_matches_healthy_results(results, 30)
 
 
 def test_wrong_survey_is_proposed_without_heading_or_speed_measurements():
@@ -267,7 +276,7 @@ def test_turned_poles_are_corrected_at_a_small_budget(budget_mbit_s, profile):
 def test_moved_poles_are_reported_at_a_small_budget(angle_deg, offset_m):
     event = {"kind": "degrade_poles", "mode": "misaligned", "at_s": 2}
     settings = {
-        "duration_s": 15,
+        "duration_s": 10,
         "site": {"intersections": 9, "budget_mbit_s": 0.09},
         "sensors": {"profile": "field"},
         "events": [event | {"angle_deg": angle_deg, "offset_m": offset_m}],

@@ -18,7 +18,7 @@ def test_pole_that_moves_soon_after_a_first_fault_is_reconciled(seed, shift_m, t
     site.move_pole(1, shift_m, turn_deg)
     site.run_until(site.convert_time(20))
     site.move_pole(1, 8j, 10)
-    check_reconciliation(site, 1, 50)
+    check_reconciliation(site, 1, 32)
 
 
 @pytest.mark.parametrize(
