@@ -188,11 +188,17 @@ def check_alarm_continuity(history: History) -> Iterator[Violation]:
 
 
 def check_replays(history: History) -> Iterator[Violation]:
-    """A replay that runs through the faults skips no frame, and has the delivered bytes."""
+    """A replay has the delivered bytes, and skips only undelivered frames of an outage."""
     for intersection, digests in history.replays.items():
         keys = list(map(history.parse_key, digests))
         for previous, key in pairwise(keys):
-            if key != (intersection, previous[1] + 1):
+            skipped = [(intersection, frame) for frame in range(previous[1] + 1, key[1])]
+            is_explained = all(
+                item not in history.first_digest
+                and history.is_frame_in_outage(history.get_capture_ns(*item))
+                for item in skipped
+            )
+            if key[0] != intersection or key[1] <= previous[1] or not is_explained:
                 detail = f"{history.describe_key(*key)} follows frame {previous[1]}"
                 yield Violation("P2 replay order", detail)
         for key, digest in zip(keys, digests, strict=True):

@@ -9,6 +9,7 @@ import ssl
 import statistics
 import time
 from dataclasses import dataclass, field
+from http import HTTPStatus
 from pathlib import Path
 from typing import BinaryIO
 
@@ -192,8 +193,9 @@ class Recorder:
         while True:
             try:
                 async for data in self.client.replay_json(intersection, next_frame):
-                    if isinstance(data, Gap):  # No audited fault may lose a frame.
-                        return self.write_event("client_error", intersection, repr(data))
+                    if isinstance(data, Gap):  # check_replays judges the skipped frames.
+                        next_frame = data.last_frame + 1
+                        continue
                     self.write_event("replayed", intersection, self.store_body(data))
                     next_frame = msgspec.json.decode(data)["frame"] + 1
             except ServiceUnavailableError:
@@ -222,19 +224,25 @@ class Recorder:
         self.write_event("reread", intersection, frame, CLIENT_NODE, status, digest)
 
     async def reread_history(self, intersection: int, frames: range, replica: dict) -> None:
-        """Read the unexpired part of frames from replica."""
+        """Read the unexpired part of frames from replica, and continue after lost frames."""
         url = f"{replica['url']}/v1/intersections/{intersection}/history"
         self.write_event("history_requested", intersection, replica["node"])
-        for _ in range(FINAL_REREAD_ATTEMPT_COUNT):
-            first_frame = max(frames.start, int((self.compute_oldest_retained_s() + 1) * 10))
+        next_frame, failure_count = frames.start, 0
+        while next_frame < frames.stop and failure_count < FINAL_REREAD_ATTEMPT_COUNT:
+            first_frame = max(next_frame, int((self.compute_oldest_retained_s() + 1) * 10))
             query = {"first_frame": first_frame, "last_frame": frames[-1]}
             with contextlib.suppress(*NETWORK_ERRORS):
-                async with self.session.get(url, params=query, raise_for_status=True) as response:
+                async with self.session.get(url, params=query) as response:
+                    if response.status == HTTPStatus.GONE:
+                        next_frame = first_frame + 1
+                    response.raise_for_status()
                     async for line in response.content:
                         if line.endswith(b"\n"):
                             digest = self.store_body(line[:-1])
                             self.write_event("history", intersection, replica["node"], digest)
+                            next_frame = msgspec.json.decode(line)["frame"] + 1
                 return
+            failure_count += next_frame <= first_frame
 
     async def reread_all_history(self, frames: range) -> None:
         semaphore = asyncio.Semaphore(FINAL_REREAD_CONCURRENCY)

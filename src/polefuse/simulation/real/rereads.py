@@ -80,6 +80,8 @@ class Rereader:
                 async for frame, digests in self._format.iterate_history(chunks):
                     for intersection, digest in digests.items():
                         self._recorder.record_reread(intersection, frame, *request, digest)
-                    finished_count = frame - frames.start
+                    # The last frame may be partial, so it is requested once more. A response that
+                    # is cut off again after that frame has reached lost frames.
+                    finished_count = max(frame - frames.start, 1)
                 return len(frames)
         return finished_count
