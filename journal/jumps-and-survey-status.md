@@ -101,3 +101,12 @@ None of 300 healthy poles was reported in 60 s, on three new seeds.
   Seed 3099 did not, and its error rose from 19 to 34. The cause was not examined.
 - Four deadlines are still longer than in 0.3.0: [Replaced tests](replaced-tests.md) lists the originals. They are a late pole beside a parallel street
   (49 s for 45), a shift and turn at a small budget (15 for 10), pedestrians alone (120 for 30), and results beside a wrong survey (10 for 3).
+
+## Opposite approaches
+
+A second reader masked three poles to their own approaches. Two opposite queues that left at one green then matched after a turn of 178°, with a log-likelihood ratio of 15.0 against the
+threshold of 13, and the correct pole was excluded. Departures were discounted only where all traffic went one way. A turn with a long shift, between poles that have never agreed, now also counts only arrivals (9.3).
+None of six seeds has a proposal since.
+
+In three of nine such seeds, the pole still becomes inconsistent after about 45 s. Its exemption is judged frame by frame, and probably lapses whenever its queue lies inside the coarse views of the others. Remembering the
+share of its travel that no other pole could see is untried.

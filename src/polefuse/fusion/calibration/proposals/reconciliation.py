@@ -211,15 +211,17 @@ class PairSearch:
         rows = self._rows[[self._suspect, self._witness]]
         is_related = self._pairs["is_verified"][self._suspect, self._witness]
         is_related &= not self._state.monitors["is_partly_blind"][rows].any()
-        threshold = _REMOUNTED_THRESHOLD if self._is_remounted(candidate) else _THRESHOLD
+        is_remounted = self._is_remounted(candidate) and not is_related
+        threshold = _REMOUNTED_THRESHOLD if is_remounted else _THRESHOLD
         threshold = _VERIFIED_THRESHOLD if is_related else threshold
         if is_small and is_related and candidate.fault in (Fault.LATENCY, Fault.TURN):
             # If the estimate were right, such a candidate would lose tracks, so misses add nothing.
             counts, threshold = counts._replace(visible=counts.gained), _SMALL_FAULT_THRESHOLD
-        elif not is_one_way(counts):
+        elif not (is_remounted or is_one_way(counts)):
             threshold = _TWO_WAY_THRESHOLD if is_small else threshold
         elif not (is_small and (is_related or candidate.fault is Fault.LATENCY)):
-            # The pose may join adjacent lanes, or each vehicle of a queue with another.
+            # The pose may join adjacent lanes, opposite approaches that share a green, or each
+            # vehicle of a queue with another.
             counts = count_arrivals(view, candidate.pose, witness.list_tracks(witness.pose))
         return compute_log_ratio(counts) / threshold
 
