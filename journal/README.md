@@ -38,6 +38,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Alarms from detections: learned noise, and geometry instead of the pair network](detection-alarms.md)
 - [A takeover just before a collision, or at the end of a turn](late-takeovers.md)
 - [Object IDs that two owners cannot both assign](object-ids.md)
+- [Jumps in a pole's own view, and what a result says about its surveys](jumps-and-survey-status.md)
+- [One hazard model: an attempt, and how far alarms can get](one-hazard-model.md)
+- [A camera without programming](camera-pipeline.md)
 
 ## Replication and faults
 
@@ -68,6 +71,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Retention means "at least"](retention-at-least.md)
 - [Each plan names its settings](plans-name-their-settings.md)
 - [Which known issues belong in the fault model](fault-model.md)
+- [A proposer writes its vote last](proposer-writes-last.md)
 
 ## Performance
 
@@ -91,6 +95,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Live streams](live-streams.md)
 - [Figures of release 0.1.0](release-0.1-figures.md)
 - [Compilation time](compilation-time.md)
+- [A load generator for capacity tests](batched-load-generator.md)
 
 ## Verification
 
@@ -108,10 +113,16 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [An independent check of coverage, calibration and existence](check-of-coverage-and-existence.md)
 - [An independent check of generations and gaps](check-of-generations-and-gaps.md)
 - [Tests that were replaced after 0.3.0](replaced-tests.md)
+- [Four test failures that were seen once under load](failures-under-load.md)
 
 ## Operation
 
 - [Failing safe towards controllers](controller-adapters.md)
+- [One map, stored by sector and by hash](map.md)
+- [Priority requests that survive a failover](bus-priority.md)
+- [A controller's event log from polls](signal-log.md)
+- [The archive: exactly once without a lock, and a month in seconds](archive.md)
+- [Counting and judging conflicts afterwards](counts-and-conflicts.md)
 - [Dashboard](dashboard.md)
 - [The kernel cache](kernel-cache.md)
 - [Zones, large sites and maintenance](zones-and-maintenance.md)
