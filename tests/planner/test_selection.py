@@ -62,7 +62,7 @@ def select_indices(view, grant):
 def decode_coverage(grant, summary):
     no_rows, summaries = np.zeros(0, np.int64), tabulate_summaries({0: summary}, 1)
     batch = FrameBatch(0, no_rows, no_rows, None, *summaries, np.ones(1, bool), None)
-    return decode_summaries(grant.hint[None], batch).coverage
+    return decode_summaries(grant.hint[None], batch, np.zeros((1, 64), bool)).coverage
 
 
 def test_wildcards_go_to_the_highest_priorities():

@@ -35,7 +35,7 @@ from polefuse.planner.radio import RadioEstimate
 from polefuse.planner.ranges import find_long_range_poles
 from polefuse.planner.reachability import compute_arrival_probabilities, record_hellos
 from polefuse.planner.standing_grants import StandingGrants
-from polefuse.planner.summaries import Summaries, decode_summaries, mark_earlier_tokens
+from polefuse.planner.summaries import Summaries, decode_summaries
 from polefuse.planner.tracked_tokens import (
     create_tracked_tokens,
     record_late_tokens,
@@ -108,6 +108,7 @@ class SectorPlanner:
         self._intersection_rows = layout.pole_intersection_rows
         self._layout, self._bundle_tag = layout, compute_bundle_tag(bundle.hash)
         self._bundle, self._centres_m = bundle, fusion.compute_centres_m()
+        self._centre_frame = -GRANT_WINDOW_FRAMES  # of the plan that last checked _centres_m
         self._is_long_range = find_long_range_poles(layout, bundle)
         self.tracked_tokens = create_tracked_tokens(layout)
         self.radio = RadioEstimate(layout.pole_intersection_rows)
@@ -170,6 +171,14 @@ class SectorPlanner:
         plan.bundle_tags.fill(self._bundle_tag)
         plan.is_long_range[:] = self._is_long_range
 
+    def _update_centres(self, frame: int) -> None:
+        """Follow the estimated poses once per window."""
+        if frame >= self._centre_frame + GRANT_WINDOW_FRAMES:
+            centres_m, self._centre_frame = self._fusion.compute_centres_m(), frame
+            # The noise of the estimates would otherwise renew the standing grants continually.
+            if (np.abs(centres_m - self._centres_m) > CENTRE_STEP_M / 2).any():
+                self._centres_m = centres_m
+
     def _plan_own_poles(
         self,
         frame: int,
@@ -178,10 +187,7 @@ class SectorPlanner:
         is_reachable: NDArray[np.bool_],
         mode: PlanMode,
     ) -> Plan:
-        centres_m = self._fusion.compute_centres_m()
-        # The noise of the estimated poses would otherwise renew the standing grants continually.
-        if (np.abs(centres_m - self._centres_m) > CENTRE_STEP_M / 2).any():
-            self._centres_m = centres_m
+        self._update_centres(frame)
         if self._standing_grants:
             self._standing_grants.set_centres(self._centres_m)
         if self._standing_grants and (
@@ -291,6 +297,5 @@ class SectorPlanner:
 
     def _decode_batch(self, plan: Plan, batch: FrameBatch) -> Summaries:
         if self._decoded is None or self._decoded[0] is not batch:
-            self._decoded = batch, decode_summaries(plan.hints, batch)
-            mark_earlier_tokens(self._decoded[1], batch.is_complete, self._is_in_image)
+            self._decoded = batch, decode_summaries(plan.hints, batch, self._is_in_image)
         return self._decoded[1]

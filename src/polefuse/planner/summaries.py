@@ -57,58 +57,53 @@ def _decode_summary(
         coverage.new_candidates[pole] = (sent_count + 1) / (sent_count + 1 + content[0])
 
 
+@internal_kernel
+def _mark_earlier_tokens(
+    summaries: Summaries, pole: int, is_continued: bool, is_in_image: NDArray[np.bool_]
+) -> None:
+    is_sent, is_alive = summaries.is_sent[pole], summaries.coverage.is_token_alive[pole]
+    for index in range(TOKENS_PER_POLE):
+        is_earlier = is_continued & is_in_image[index] & (not is_sent[index])
+        is_alive[index] |= is_earlier
+        is_in_image[index] = is_earlier | is_sent[index]
+
+
 @kernel
 def _decode_summaries(
-    summaries: Summaries,
     hints: NDArray[np.uint8],
     pole_rows: NDArray[np.int64],
     token_indices: NDArray[np.int64],
     content: NDArray[np.uint8],
     lengths: NDArray[np.int64],
     is_complete: NDArray[np.bool_],
-) -> None:
+    is_in_image: NDArray[np.bool_],
+) -> Summaries:
+    shape, has_token = (len(hints), TOKENS_PER_POLE), np.zeros(len(hints), np.bool_)
+    coverage = Coverage(
+        np.zeros(len(hints), np.float32), np.zeros(shape, np.float32), np.zeros(shape, np.bool_)
+    )
+    summaries = Summaries(np.zeros(len(hints), np.bool_), np.zeros(shape, np.bool_), coverage)
     for row, pole in enumerate(pole_rows):
-        summaries.is_sent[pole, token_indices[row]] = True
+        summaries.is_sent[pole, token_indices[row]] = has_token[pole] = True
     for pole in range(len(hints)):
         if is_complete[pole]:
             header = hints[pole, :HINT_HEADER_BYTES].view(HINT_HEADER)[0]
             _decode_summary(summaries, pole, header, content[pole, : lengths[pole]])
-
-
-@kernel
-def mark_earlier_tokens(
-    summaries: Summaries, is_complete: NDArray[np.bool_], is_in_image: NDArray[np.bool_]
-) -> None:
-    """Mark the tokens of an image's earlier uploads as alive in the upload that continues it.
-
-    Such an upload has tokens and no summary. is_in_image [pole, index] is the state between frames.
-    """
-    for pole, is_sent in enumerate(summaries.is_sent):
-        if summaries.is_valid[pole] or is_sent.any():
+        if summaries.is_valid[pole] or has_token[pole]:
             is_continued = is_complete[pole] and not summaries.is_valid[pole]
-            for index in range(TOKENS_PER_POLE):
-                is_earlier = is_continued and is_in_image[pole, index] and not is_sent[index]
-                summaries.coverage.is_token_alive[pole, index] |= is_earlier
-                is_in_image[pole, index] = is_earlier or is_sent[index]
-
-
-def decode_summaries(hints: NDArray[np.uint8], batch: FrameBatch) -> Summaries:
-    """Decode the summaries of batch against the hints that they answer."""
-    shape = len(hints), TOKENS_PER_POLE
-    summaries = Summaries(
-        np.zeros(len(hints), np.bool_),
-        np.zeros(shape, np.bool_),
-        Coverage(
-            np.zeros(len(hints), np.float32), np.zeros(shape, np.float32), np.zeros(shape, np.bool_)
-        ),
-    )
-    _decode_summaries(
-        summaries,
-        hints,
-        batch.pole_rows,
-        batch.token_indices,
-        batch.summaries,
-        batch.summary_lengths,
-        batch.is_complete,
-    )
+            _mark_earlier_tokens(summaries, pole, is_continued, is_in_image[pole])
     return summaries
+
+
+def decode_summaries(
+    hints: NDArray[np.uint8], batch: FrameBatch, is_in_image: NDArray[np.bool_]
+) -> Summaries:
+    """Decode the summaries of batch against the hints that they answer.
+
+    An upload with tokens and no summary continues an image, whose earlier tokens count as alive.
+    is_in_image [pole, index] holds those between frames.
+    """
+    tokens, summaries = (batch.pole_rows, batch.token_indices), batch.summaries
+    return _decode_summaries(
+        hints, *tokens, summaries, batch.summary_lengths, batch.is_complete, is_in_image
+    )

@@ -212,7 +212,7 @@ class ViewReports:
             layout.pole_intersection_rows,
             layout.intersection_count,
         )
-        if not evidence.ages_ms.any():
+        if max(evidence.ages_ms.tolist()) < FRAME_PERIOD_MS:  # No decided frame has a newer image.
             return evidence
         ages_ms = outcomes.compute_evidence_ages_ms(frame, layout.intersection_ids)
         is_newer = (evidence.ages_ms < ages_ms) | (ages_ms == UNKNOWN_EVIDENCE_AGE_MS)

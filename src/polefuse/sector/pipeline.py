@@ -167,9 +167,10 @@ class SectorPipeline:
             uploads.arrivals,
         )
         coverage = self._planner.compute_coverage(plan, batch)
-        self.fusion.calibration.record_coverage(frame, coverage)
-        # An object that such a pole does not send may be one that its failed sensor would see.
-        coverage.new_candidates[self.views.find_partly_blind_poles()] = 0
+        if (is_partly_blind := self.views.find_partly_blind_poles()).any():
+            self.fusion.calibration.record_coverage(frame, coverage)
+            # An object that such a pole does not send may be one that its failed sensor would see.
+            coverage.new_candidates[is_partly_blind] = 0
         fused = self.fusion.fuse_frame(
             frame,
             batch.pole_rows,

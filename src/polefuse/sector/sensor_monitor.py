@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import FRAME_PERIOD_S, FRAMES_PER_SECOND
+from polefuse.jit import kernel
 
 MIN_RATE_HZ: Final = 5.0
 MAX_LATENCY_S: Final = 0.25
@@ -15,6 +16,24 @@ MAX_JITTER_S: Final = 0.06
 _TOLERANCE: Final = 1.2
 _RETENTION: Final = 0.995  # per sample
 _MIN_SAMPLE_COUNT: Final = 50
+
+
+@kernel
+def _add_samples(
+    sums: NDArray[np.float64],
+    upload_frames: NDArray[np.int64],
+    frame: int,
+    has_upload: NDArray[np.bool_],
+    has_new_image: NDArray[np.bool_],
+    ages_s: NDArray[np.float32],
+) -> None:
+    for pole in range(len(has_upload)):
+        if has_upload[pole]:
+            if upload_frames[pole] == frame - 1:
+                sums[0, pole] = _RETENTION * sums[0, pole] + 1
+                sums[1, pole] = _RETENTION * sums[1, pole] + has_new_image[pole]
+                sums[2, pole] = _RETENTION * sums[2, pole] + has_new_image[pole] * ages_s[pole]
+            upload_frames[pole] = frame
 
 
 class SensorMonitor:
@@ -36,10 +55,7 @@ class SensorMonitor:
         ages_s: NDArray[np.float32],
     ) -> None:
         """Add one frame. All arrays are by pole, and has_upload excludes poles that cannot see."""
-        is_sample = has_upload & (self._upload_frames == frame - 1)
-        self._upload_frames[has_upload] = frame
-        sums = _RETENTION * self._sums + [has_upload, has_new_image, has_new_image * ages_s]
-        np.copyto(self._sums, sums, where=is_sample)
+        _add_samples(self._sums, self._upload_frames, frame, has_upload, has_new_image, ages_s)
 
     def describe_shortfalls(
         self, scatters_m: NDArray[np.float64], jitters_s: NDArray[np.float64]

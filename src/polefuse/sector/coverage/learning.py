@@ -24,6 +24,7 @@ from polefuse.sector.coverage.grid import (
     find_cell,
     merge_masks,
 )
+from polefuse.simd.arrays import prefetch_rows
 
 _HISTORY_LENGTH: Final = 8  # masks in 64 bits
 _DELAY_FRAMES: Final = _HISTORY_LENGTH - 1
@@ -35,6 +36,14 @@ _TRAIL_COUNT: Final = 509
 _PROBE_COUNT, _PROBE_STRIDE = 4, 127
 _NO_TRAIL: Final = -1
 _NO_OBJECT: Final = -1
+_HASH_MULTIPLIER: Final = 0x61C8_8647  # from the golden ratio
+_ENTRIES_PER_OBJECT: Final = 4
+
+# A hash table of one frame's listed objects. Unlike the trails, it fits in the first-level cache,
+# and most reports are of clutter, which is not listed.
+_LISTING: Final = np.dtype(
+    [("object_id", "u4"), ("intersection_row", "u2"), ("is_used", "?"), ("pole_mask", "u1")]
+)
 
 _TRAIL: Final = np.dtype(
     [
@@ -85,11 +94,20 @@ def _find_trail(records: Records, object_id: int, frame: int) -> int:
 
 
 @internal_kernel
-def _add_report(trails: Trails, pole: int, object_id: int, frame: int) -> None:
-    records = trails.records[trails.intersection_rows[pole]]
-    index = _find_trail(records, object_id, frame)
-    if index != _NO_TRAIL and records[index]["frame"] == frame:
-        records[index]["newer_masks"] |= np.uint64(trails.pole_bits[pole])
+def _find_listing(listings: Records, row: int, object_id: int) -> int:
+    """Return the index of the object of intersection row in listings, or of an unused entry."""
+    index = (object_id * _HASH_MULTIPLIER & 0xFFFF_FFFF) * len(listings) >> 32
+    while listings[index]["is_used"] and (
+        listings[index]["object_id"] != object_id or listings[index]["intersection_row"] != row
+    ):
+        index = index + 1 if index + 1 < len(listings) else 0
+    return index
+
+
+@internal_kernel
+def _add_report(listings: Records, row: int, pole_bit: int, object_id: int) -> None:
+    """Entries that are not is_used collect the reports of unlisted objects, and are never read."""
+    listings[_find_listing(listings, row, object_id)]["pole_mask"] |= pole_bit
 
 
 @internal_kernel
@@ -105,9 +123,15 @@ def _add_delayed_position(trail: Record, cells: Cells, frame: int, impaired_mask
 
 @internal_kernel
 def _advance_trails(
-    records: Records, cells: Cells, objects: ObjectTable, row: int, frame: int, impaired_mask: int
+    records: Records,
+    cells: Cells,
+    objects: ObjectTable,
+    listings: Records,
+    row: int,
+    frame: int,
+    impaired_mask: int,
 ) -> None:
-    """Add the delayed positions of the objects of intersection row, and open frame's entries."""
+    """Add the delayed positions of the objects of intersection row, and their entries of frame."""
     for index in range(objects.offsets[row], objects.offsets[row + 1]):
         object_id = np.int64(objects.object_ids[index])
         trail_index = _find_trail(records, int(object_id), frame)
@@ -120,7 +144,8 @@ def _advance_trails(
             for position in range(_HISTORY_LENGTH):
                 trail["cells"][position] = NO_CELL
         _add_delayed_position(trail, cells, frame, impaired_mask)
-        trail["newer_masks"] <<= np.uint64(8)
+        pole_mask = listings[_find_listing(listings, row, int(object_id))]["pole_mask"]
+        trail["newer_masks"] = trail["newer_masks"] << np.uint64(8) | np.uint64(pole_mask)
         oldest_mask = trail["newer_masks"] >> np.uint64(8 * _DELAY_FRAMES)
         trail["older_masks"] = trail["older_masks"] << np.uint64(8) | oldest_mask
         trail["frame"], trail["step_count"] = frame, trail["step_count"] + 1
@@ -147,16 +172,30 @@ def observe_frame(
     tokens holds the pole rows, token indices and slots of the batch. The positions that a pole
     reports count only if is_trusted [pole].
     """
+    listings = np.zeros(_ENTRIES_PER_OBJECT * objects.offsets[-1] + 1, _LISTING)
     for row in range(len(cells)):
-        _advance_trails(trails.records[row], cells[row], objects, row, frame, impaired_masks[row])
+        for index in range(objects.offsets[row], objects.offsets[row + 1]):
+            object_id = int(np.int64(objects.object_ids[index]))
+            listing = listings[_find_listing(listings, row, object_id)]
+            listing["object_id"], listing["intersection_row"] = object_id, row
+            listing["is_used"] = True
+            prefetch_rows(trails.records[row], object_id % _TRAIL_COUNT, 1)
     pole_rows, token_indices, token_slots = tokens
-    for row, pole in enumerate(pole_rows):
+    rows, pole_bits, token_objects = (
+        trails.intersection_rows,
+        trails.pole_bits,
+        trails.token_objects,
+    )
+    for token, pole in enumerate(pole_rows):
         object_id = _NO_OBJECT
-        if token_slots[row] != NO_SLOT and is_trusted[pole]:
-            object_id = int(np.int64(slot_object_ids[token_slots[row]]))
-            _add_report(trails, pole, object_id, frame)
-        trails.token_objects[pole, token_indices[row]] = object_id
+        if token_slots[token] != NO_SLOT and is_trusted[pole]:
+            object_id = int(np.int64(slot_object_ids[token_slots[token]]))
+            _add_report(listings, rows[pole], pole_bits[pole], object_id)
+        token_objects[pole, token_indices[token]] = object_id
     for pole in range(len(is_trusted)):
         for index in range(TOKENS_PER_POLE * is_trusted[pole]):
             if coverage.is_token_alive[pole, index]:
-                _add_report(trails, pole, trails.token_objects[pole, index], frame)
+                _add_report(listings, rows[pole], pole_bits[pole], token_objects[pole, index])
+    for row in range(len(cells)):
+        records, impaired_mask = trails.records[row], impaired_masks[row]
+        _advance_trails(records, cells[row], objects, listings, row, frame, impaired_mask)
