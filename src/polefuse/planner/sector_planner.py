@@ -61,6 +61,7 @@ MAX_LEAD_FRAMES: Final = 20
 # Bytes that leave the link later than this before LATEST_CLOSE_NS miss the frame's last batch.
 DELIVERY_MARGIN_NS: Final = 31 * MILLISECOND_NS
 ON_TIME_LINK_FRACTION: Final = min((LATEST_CLOSE_NS - DELIVERY_MARGIN_NS) / FRAME_PERIOD_NS, 1.0)
+_NO_ARRIVALS: Final = Arrivals(*np.zeros((len(Arrivals._fields), 0), np.int64))
 
 
 class FusionState(Protocol):
@@ -109,6 +110,7 @@ class SectorPlanner:
         self._layout, self._bundle_tag = layout, compute_bundle_tag(bundle.hash)
         self._bundle, self._centres_m = bundle, fusion.compute_centres_m()
         self._centre_frame = -GRANT_WINDOW_FRAMES  # of the plan that last checked _centres_m
+        self._empty_frame = -1  # the newest that fusion has skipped
         self._is_long_range = find_long_range_poles(layout, bundle)
         self.tracked_tokens = create_tracked_tokens(layout)
         self.radio = RadioEstimate(layout.pole_intersection_rows)
@@ -236,6 +238,11 @@ class SectorPlanner:
         remove_ended_tokens(tracked, frame, summaries.coverage, slots.is_active, slots.object_ids)
         self._policy.observe_frame(Feedback(batch, summaries))
 
+    def observe_empty_frame(self, frame: int, plan: Plan) -> None:
+        """Learn from a frame without uploads, which fusion has skipped because it has no slots."""
+        self.radio.observe_frame(frame, plan, _NO_ARRIVALS)
+        self._empty_frame = frame
+
     def observe_late(
         self,
         frame: int,
@@ -267,9 +274,10 @@ class SectorPlanner:
     def _build_request(
         self, frame: int, budget_bytes: int, arrival_probabilities: NDArray[np.float64]
     ) -> PlanRequest:
+        observed_frame = max(self._fusion.newest_frame, self._empty_frame)
         return PlanRequest(
             frame,
-            min(max(frame - self._fusion.newest_frame, 0), MAX_LEAD_FRAMES),
+            min(max(frame - observed_frame, 0), MAX_LEAD_FRAMES),
             budget_bytes,
             arrival_probabilities,
             self._get_pole_weights(),

@@ -253,13 +253,22 @@ def pack_outcome(outcome: SectorOutcome) -> bytes:
 
 
 def pack_abstain(
-    model_hash: str, phase_ns: int, intersection_ids: NDArray[np.int64], reason: AbstainReason
+    model_hash: str,
+    phase_ns: int,
+    intersection_ids: NDArray[np.int64],
+    reason: AbstainReason,
+    evidence_ages_ms: NDArray[np.int64] | None = None,
 ) -> bytes:
-    """Return the stored outcome in which every intersection abstains. It is valid for any frame."""
+    """Return the stored outcome in which every intersection abstains.
+
+    Without evidence_ages_ms, the ages are unknown, and the outcome is valid for any frame.
+    """
     results = np.zeros(len(intersection_ids), RESULT_ROW)
     results["intersection"] = intersection_ids
     results["abstain_reason"] = reason
     results["evidence_age_ms"] = UNKNOWN_EVIDENCE_AGE_MS
+    if evidence_ages_ms is not None:
+        results["evidence_age_ms"] = np.minimum(evidence_ages_ms, _INT32_MAX)
     empty_tables = (np.zeros(0, dtype) for dtype in ROW_DTYPES[1:])
     return encode_rows(OutcomeRows(model_hash, phase_ns, results, *empty_tables))
 

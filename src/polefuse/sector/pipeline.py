@@ -11,6 +11,7 @@ from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import FRAMES_PER_SECOND, PLAN_LEAD_FRAMES
 from polefuse.fusion.interface import FusedFrame
+from polefuse.fusion.lifecycle import MAX_SILENT_FRAMES
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.jit import kernel
 from polefuse.planner.modes import PlanMode
@@ -112,6 +113,8 @@ class SectorPipeline:
         self._planner = SectorPlanner(layout, bundle, self._policy, self.fusion)
         self._pole_rows = {pole: row for row, pole in enumerate(self.pole_ids)}
         self._fused_frame: int | None = None
+        self._active_frame = 0  # the first fused, or the newest with an upload or seeded slots
+        self._is_idle = False  # every pole is silent, and no slot is left
         self._closed: deque[tuple[FrameCollection, Plan]] = deque(maxlen=_LATE_FRAME_COUNT)
 
     def predict_batch_offsets_ns(self, plan: Plan, latest_offset_ns: int) -> tuple[int, int]:
@@ -145,6 +148,13 @@ class SectorPipeline:
         frame = collection.frame
         self._resume_from_decided(frame)
         self._observe_late_uploads()
+        if collection.log or self._fused_frame is None:
+            self._active_frame, self._is_idle = frame, False
+        self._fused_frame = frame
+        self._closed.append((collection, plan))
+        self._counters.granted_bytes += int(plan.byte_limits.sum())
+        if self._is_idle:
+            return self._skip_fusion(frame, plan, reason)
         uploads, measurements = self._bundles.decode_uploads(
             self._take_uploads(collection, plan),
             np.where(self.is_departed | self.views.is_duplicate, _NO_BUNDLE_TAG, plan.bundle_tags),
@@ -192,9 +202,7 @@ class SectorPipeline:
         )
         slot_object_ids = self.fusion.table.slots["object_id"]
         self.coverage_maps.observe_frame(batch, coverage, fused, slot_object_ids, reasons)
-        self._fused_frame = frame
-        self._closed.append((collection, plan))
-        self._counters.granted_bytes += int(plan.byte_limits.sum())
+        self._is_idle = self._check_idle(frame, reasons)
         self._counters.arrived_bytes += uploads.arrived_wire_bytes
         self._counters.fused_bytes += uploads.fused_wire_bytes
         self._counters.fused_token_count += len(uploads.rates)
@@ -237,12 +245,27 @@ class SectorPipeline:
             spare_hello_bytes,
         )
 
+    def _check_idle(self, frame: int, reasons: Reasons) -> bool:
+        if frame - self._active_frame <= MAX_SILENT_FRAMES:
+            return False
+        is_silent = (reasons == ImpairmentReason.SILENT).all()
+        return bool(is_silent and not self.fusion.slots.is_active.any())
+
+    def _skip_fusion(self, frame: int, plan: Plan, reason: AbstainReason) -> bytes:
+        """Return the outcome of a frame that could change neither the slots nor the impairments."""
+        self._planner.observe_empty_frame(frame, plan)
+        layout = self.layout
+        ids = layout.intersection_ids
+        ages_ms = self._outcomes.compute_evidence_ages_ms(frame, ids)
+        return pack_abstain(self._bundle.hash, layout.phase_ns, ids, reason, ages_ms)
+
     def _resume_from_decided(self, frame: int) -> None:
         """Replace the state that another replica's outcomes have superseded."""
         outcomes, fused_frame = self._outcomes, self._fused_frame
         if outcomes.result_frame >= max(self.fusion.newest_frame, 0) and (
             outcomes.is_result_foreign or fused_frame is None
         ):
+            self._active_frame, self._is_idle = frame, False
             self._inherit_impairments()
             motions = self._compute_object_motions()
             objects = outcomes.extract_objects(frame, motions)

@@ -181,11 +181,7 @@ def observe_frame(
             listing["is_used"] = True
             prefetch_rows(trails.records[row], object_id % _TRAIL_COUNT, 1)
     pole_rows, token_indices, token_slots = tokens
-    rows, pole_bits, token_objects = (
-        trails.intersection_rows,
-        trails.pole_bits,
-        trails.token_objects,
-    )
+    _, token_objects, rows, pole_bits = trails
     for token, pole in enumerate(pole_rows):
         object_id = _NO_OBJECT
         if token_slots[token] != NO_SLOT and is_trusted[pole]:
