@@ -15,7 +15,9 @@ from polefuse.evaluation.records import RecordBuffer
 from polefuse.planner.modes import PlanMode
 from polefuse.replication.messages import decode_message
 from polefuse.sector import proposer
+from polefuse.sector.coverage.handover import MAP_PREFIX
 from polefuse.sector.datagram_batch import iterate_entries
+from polefuse.sector.pole_calibration import SNAPSHOT_PREFIX
 from polefuse.sector.replica import _RELAY_PREFIX, SectorReplica
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.preparation import prepare_scenario
@@ -50,6 +52,8 @@ def count_traffic():
     def count_message(replica, now, node, payload):
         is_relay = payload.startswith(_RELAY_PREFIX)
         kind = "peer " + ("relay" if is_relay else type(decode_message(payload)).__name__)
+        if payload.startswith((MAP_PREFIX, SNAPSHOT_PREFIX)):
+            kind = "peer snapshot"
         packet_counts[kind] += math.ceil((len(payload) + TLS_AND_FRAMING_BYTES) / SEGMENT_BYTES)
         byte_counts[kind] += len(payload)
         receive_message(replica, now, node, payload)

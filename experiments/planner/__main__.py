@@ -45,6 +45,12 @@ MODES = {
     "economy": {"replay_type": variants.EconomyMode},
     "minimal": {"replay_type": variants.MinimalMode},
 }
+WORK_REDUCTIONS = {
+    "half of the uploads": {"replay_type": variants.HalfOfUploads},
+    "three quarters of the uploads": {"replay_type": variants.ThreeQuartersOfUploads},
+    "all uploads near hazards": {"replay_type": variants.AllUploadsNearHazards},
+    "twice the token price": {"parameters": {"full_value_factor": 4.0}},
+}
 STRAGGLER_TRIALS = [
     Trial(*site, scenario_keys={"radio": STRAGGLER_RADIO})
     for site in ((20, "compact"), (20, "dense"), (1, "compact"))
@@ -54,6 +60,7 @@ STUDIES = {
     "close": ([Trial(20), *STRAGGLER_TRIALS], CLOSE_RULES),
     "protection": (STRAGGLER_TRIALS, PROTECTIONS),
     "modes": ([Trial(20), Trial(20, "dense")], MODES),
+    "work": ([Trial(20)], WORK_REDUCTIONS),
 }
 COLUMNS = ("accuracy", "sent_mbit_s", "datagrams_per_frame", "late_percent", "median_close_ms")
 

@@ -3,10 +3,13 @@
 import copy
 from unittest import mock
 
+import numpy as np
+
 from benchmarks.accuracy.replay import Replay
-from polefuse.constants import LATEST_CLOSE_NS, MILLISECOND_NS
-from polefuse.planner import marginal
+from polefuse.constants import FRAMES_PER_SECOND, LATEST_CLOSE_NS, MILLISECOND_NS
+from polefuse.planner import marginal, standing_grants
 from polefuse.planner.modes import PlanMode
+from polefuse.planner.thinning import compute_skip_masks
 from polefuse.wire.sizes import PROTECTION_REPEAT
 
 
@@ -36,6 +39,40 @@ class EconomyMode(Replay):
 
 class MinimalMode(EconomyMode):
     mode = PlanMode.MINIMAL
+
+
+class HalfOfUploads(Replay):
+    """Standing grants under which the poles take turns: see journal/less-work-per-result.md."""
+
+    upload_fraction = 0.5
+
+    def compute_masks(self, links, is_reachable, weights, intersection_count, _fraction, frame):
+        health = links, is_reachable, weights
+        return compute_skip_masks(*health, intersection_count, self.upload_fraction, frame)
+
+    def run_frames(self):
+        with mock.patch.object(standing_grants, "compute_skip_masks", self.compute_masks):
+            return super().run_frames()
+
+
+class ThreeQuartersOfUploads(HalfOfUploads):
+    upload_fraction = 0.75
+
+
+class AllUploadsNearHazards(HalfOfUploads):
+    """All poles of an intersection upload for 1 s after a hazard forecast."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._forecast_frames = np.full(self.layout.intersection_count, -np.inf)
+
+    def compute_masks(self, *arguments):
+        masks, slots, frame = super().compute_masks(*arguments), self.fusion.slots, arguments[-1]
+        is_forecast = slots.is_active & (slots.hazard_forecast > 0.05)
+        self._forecast_frames[slots.intersection_rows[is_forecast]] = frame
+        is_recent = frame - self._forecast_frames <= FRAMES_PER_SECOND
+        masks[is_recent[self.layout.pole_intersection_rows]] = 0
+        return masks
 
 
 class WaitForEverything(Replay):
