@@ -12,6 +12,7 @@ from tests.support.durations import (
     read_core_wait_s,
     split_node_id,
 )
+from tests.support.fork_server import record_start_variables
 from tests.support.tiers import Case, list_promise_tests, select_quick_cases
 
 _CORE_WAIT_KEY = pytest.StashKey[float]()
@@ -71,6 +72,10 @@ def pytest_collection_modifyitems(config, items):
         config.hook.pytest_deselected(items=tiers.popitem()[1])
     if getattr(config.option, "loadgroup", False):
         _schedule_items(items, durations)
+
+
+def pytest_collection_finish():
+    record_start_variables()  # Importing OpenCV has changed LD_LIBRARY_PATH.
 
 
 def _describe_item(item):

@@ -107,6 +107,11 @@ def _create_socket_pair():
 _SERVER = _ForkServer()
 
 
+def record_start_variables():
+    """Make the current variables those of forked commands. Call it before the first command."""
+    _SERVER.start_variables = _select_start_variables(os.environ)
+
+
 def start_process(arguments, environment=os.environ, stdout=None, stderr=None):
     """Start arguments with an empty standard input. stdout and stderr are files, or inherited."""
     arguments = list(map(str, arguments))
