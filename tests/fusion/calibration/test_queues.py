@@ -5,6 +5,7 @@ import pytest
 
 from polefuse.constants import CAR
 from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.masked_detectors import MaskedSite
 from tests.support.fusion.proposals import (
     assert_no_faults,
     measure_applied_disagreement,
@@ -48,3 +49,8 @@ def test_adjacent_queues_with_independent_arrivals_keep_their_survey(seed):
     site = create_queue_site(seed)
     assert_no_faults(site, 80)
     assert measure_applied_disagreement(site, 1) < 1
+
+
+def test_opposite_approaches_of_masked_detectors_cause_no_proposal():
+    """Two queues that start at one green match after a turn of 180 degrees."""
+    assert_no_faults(MaskedSite(0), 20)
