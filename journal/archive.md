@@ -62,3 +62,9 @@ Only decoding reaches 200,000 results/s. A sector's minute of 15,000 results tak
 `export` cannot reach it with its released schema. A result has about 660 values, and Arrow's writer needs 181 ms per 15,000 results with neither
 dictionary nor compression (83,000 a second, at 3.8 KB each), and 336 ms with both (0.45 KB). A single intersection is slower still per result, because a
 stored outcome holds its whole sector.
+
+## The studies page
+
+It is served by a process of its own. A node could have served it, but a month's query takes seconds of CPU time and hundreds of MB, next to deadlines of
+250 ms. The archiver could have too, but it may be sharded or dead. The server holds no token: it passes its user's token to a node, whose
+answer to `/v1/site` says whether it is valid and which intersections it reads. So the page needs a running node, which the commands do not.

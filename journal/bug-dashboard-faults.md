@@ -20,3 +20,17 @@ have taken over 5 s, or have flagged a healthy worker that was busy for 100 ms.
 
 **Cost.** The first status request that a worker answers after a sibling has hung takes 1 s instead of 0.1 s. The header still
 lacks the forecasts of `polefuse status`.
+
+## Keyboard, playback and narrow windows
+
+The last four tests of `tests/dashboard/test_browser.py` cover these, except the timeline, the font and the contrast. They were written with the fixes.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Space did not play a clicked hazard. Earlier and Live lost the focus. | The row was a focused button, and the other two disabled themselves. | Space plays from a hazard's row, and those buttons use `aria-disabled`. |
+| Pause and Play blanked the scene, and a failed read was never repeated. | Each read discarded the loaded frames first. | The shown frame stays until the next is read. A read that fails without a 4xx status is repeated every 2 s. |
+| At 390 px, a tap changed a scene that was off screen, and the timeline's texts overlapped. | The panels are stacked. | The page scrolls to the scene, and the title is shortened to fit. |
+| `frame=abc` opened live silently, a long token showed a JSON error, an abstain listed no poles, and the third node was cut off. | Missing cases. | Added. |
+
+Two faults remain. A saved frame shows today's poles, because no endpoint has their history. A hung node gets its banner only after two
+timeouts of 3 s, although its row says "stale" after 0.9 s.
