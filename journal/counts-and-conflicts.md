@@ -67,3 +67,6 @@ other two:
 | Seven more: mean scores, speeds, the time to collision | 94.2% |
 
 The weights depend on the live hazard scores, so fit them again when fusion or its alarms change.
+
+The tester's second run had one car from the west counted as coming from the east. It was first seen standing inside the circle, where the direction came from its heading.
+A standing vehicle's heading is now used only if its next 4 m of path agree within 45°.

@@ -111,3 +111,15 @@ def test_map_names_the_legs_and_locates_the_crosswalks(tmp_path):
         ("west", "through", "car"),
         ("School", "crosswalk", "pedestrian"),
     ]
+
+
+@pytest.mark.parametrize("heading_centirad", [314, 157])
+def test_vehicle_that_is_first_seen_standing_with_a_wrong_heading_keeps_its_leg(
+    tmp_path, heading_centirad
+):
+    scene = Scene()
+    scene.add_user(START, [(0, -24, -2), (5, -24, -2), (8, -6, -2), (9, 2, 6), (13, 2, 40)])
+    for frame in range(START, START + 50):
+        (row,) = scene.objects[frame, 0]
+        scene.objects[frame, 0] = [(*row[:7], heading_centirad, *row[8:])]
+    assert list_passages(tmp_path, scene) == [("west", "left", "car")]

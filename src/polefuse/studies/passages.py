@@ -33,6 +33,7 @@ _MIN_APPROACH_M, _MIN_DEPARTURE_M, _CENTRE_RADIUS_M = 2.0, 6.0, 7.0
 _MIN_TRAVEL_M: Final = 12.0
 _DIRECTION_FRAMES: Final = 5
 _MIN_DIRECTION_SPEED_M_S: Final = 1.0
+_CHORD_M, _CONFIRMING_COSINE = 4.0, math.cos(math.radians(45))
 _DUPLICATE_FRAMES: Final = 30
 # A pedestrian has crossed once they have been this far from the line on both sides.
 _CROSSING_DISTANCE_M: Final = 2.5
@@ -44,14 +45,23 @@ def _get_radius(sample: Any) -> float:
 
 
 @internal_kernel
-def _estimate_direction(samples: Rows, index: int) -> float:
+def _estimate_direction(samples: Rows, index: int, step: int) -> float:
+    """Return the direction of travel at index. step, 1 or -1, leads towards the centre."""
     vx = vy = 0.0
     nearby = samples[max(index - _DIRECTION_FRAMES, 0) : index + _DIRECTION_FRAMES + 1]
     for sample in nearby:
         vx, vy = vx + sample["vx_m_s"], vy + sample["vy_m_s"]
-    if math.hypot(vx, vy) < _MIN_DIRECTION_SPEED_M_S * len(nearby):
-        return math.atan2(samples[index]["sine"], samples[index]["cosine"])
-    return math.atan2(vy, vx)
+    if math.hypot(vx, vy) >= _MIN_DIRECTION_SPEED_M_S * len(nearby):
+        return math.atan2(vy, vx)
+    # The heading of a standing vehicle may be reversed or unknown, so its path must confirm it.
+    start, x_m, y_m = samples[index], 0.0, 0.0
+    while 0 <= index < len(samples) and math.hypot(x_m, y_m) < _CHORD_M:
+        x_m = step * (samples[index]["x_m"] - start["x_m"])
+        y_m = step * (samples[index]["y_m"] - start["y_m"])
+        index += step
+    if x_m * start["cosine"] + y_m * start["sine"] > _CONFIRMING_COSINE * math.hypot(x_m, y_m):
+        return math.atan2(start["sine"], start["cosine"])
+    return math.atan2(y_m, x_m)
 
 
 @internal_kernel
@@ -120,8 +130,8 @@ def find_vehicle_passages(trajectories: Trajectories) -> Rows:
         samples = trajectories.samples[user["start"] : user["start"] + user["frame_count"]]
         closest = _find_closest_sample(samples, max(entry, last - MAX_COMPLETION_FRAMES), last)
         passage["road_user"], passage["frame"] = user_index, user["first_frame"] + closest
-        passage["entry_rad"] = _estimate_direction(samples, entry)
-        passage["exit_rad"] = _estimate_direction(samples, last)
+        passage["entry_rad"] = _estimate_direction(samples, entry, 1)
+        passage["exit_rad"] = _estimate_direction(samples, last, -1)
         passage["x_m"], passage["y_m"] = samples[entry]["x_m"], samples[entry]["y_m"]
     count, start = 0, 0
     unique = np.empty_like(passages)
