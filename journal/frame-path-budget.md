@@ -4,11 +4,12 @@
 
 A result should take half the CPU time of 0.3.0. A skeleton with real sockets, ciphers and two durable votes takes
 0.07 to 0.10 ms per result for what takes the server about 0.28, so the runtime looked like the place to start. It is not:
-the changes below gained about 3%. This entry records why, and what would gain more.
+the changes below gained about 2% together, with ratios of 0.963, 0.995 and 0.985. This entry records why, and what would gain more.
 
 All figures are for `compact` at 20 Mbit/s, 100 intersections on three nodes of one worker, TLS, and a stream per
 intersection from two replicas. The host was a busy 32-core Xeon VM with CPython 3.11 built without profile-guided
-optimization, on which a sector-frame took 17.5 to 20 ms, or 0.70 to 0.80 ms per result.
+optimization, on which a sector-frame took 17.5 to 20 ms, or 0.70 to 0.80 ms per result. While
+the VM was half idle, a result took 0.58 to 0.62 ms.
 
 ## Method
 
@@ -25,7 +26,7 @@ another run that timed every call of a kernel, scaled to this total; it includes
 | Stage | ms per sector-frame | In kernels | Grows with |
 |---|---|---|---|
 | Fuse and calibrate | 3.9 | 3.8 | Objects |
-| Calibration's searches, mostly in the first minutes | 0.5 | 0.1 | |
+| Calibration's searches, in a run's first 30 s | 0.5 | 0.1 | |
 | Parse and decode uploads | 0.7 | 0.6 | Tokens |
 | Evidence, coverage, packing | 1.6 | 0.9 | Both frames and intersections |
 | Close, plan, propose | 0.7 | 0.2 | Frames |
@@ -64,7 +65,7 @@ Each ratio is one round against the version without that change.
 | One thread writes the host records of a worker, in one batch | 0.975, 0.981, 0.994 | Yes |
 | Inputs skip the loops over effects that they lack, an idle transport is not polled, and steal time is parsed by one regular expression | 0.991, 0.989; a third round was invalid | Yes. It is at the limit of what the benchmark resolves. |
 | One packed stream per sector instead of 25 streams | 0.917, 0.960, 0.899 | It is the subscriber's choice |
-| Sectors of 50 intersections, with twice the budget | 0.82; 0.77 and 0.74 in runs whose generator lagged | It is the site's choice |
+| Sectors of 50 intersections, with twice the budget | 0.821, 0.854, 0.808, 0.780, for 3 to 5 ms of median latency. Two more rounds were invalid. | It is the site's choice |
 | mimalloc instead of glibc's allocator | 1.007, 1.011 | No |
 | Write TLS records to the socket without uvloop | 20.1 instead of 22.9 µs per message in a microbenchmark, which would be under 1% | No |
 
@@ -86,26 +87,26 @@ Not built:
 
 ## A design that reaches half
 
-Sectors of 50 took about 21% less per result. That fits **7.6 ms per frame plus 0.42 ms per intersection**, and agrees
+Sectors of 50 took about 18% less per result. That fits **6.7 ms per frame plus 0.45 ms per intersection**, and roughly agrees
 with the rows of the budget that grow with frames. Neither term alone can yield half. The following are estimates from that fit.
 
 | Step | Fixed, ms per 25 intersections | The rest | Share of today |
 |---|---|---|---|
-| Today | 7.6 | 10.4 | 100% |
-| Fusion's kernels take half | 7.6 | 8.5 | 89% |
-| The planner grants half the uploads and tokens | 7.6 | 7.6 | 84% |
-| One register and one pipeline for two radio sectors | 3.8 | 7.6 | 63% |
-| The same for four | 1.9 | 7.6 | 53% |
-| Subscribers share streams | 1.9 | 6.3 | 46% |
+| Today | 6.7 | 11.3 | 100% |
+| Fusion's kernels take half | 6.7 | 9.4 | 89% |
+| The planner grants half the uploads and tokens | 6.7 | 8.5 | 84% |
+| One register and one pipeline for two radio sectors | 3.4 | 8.5 | 66% |
+| The same for four | 1.7 | 8.5 | 57% |
+| Subscribers share streams | 1.7 | 7.2 | 49% |
 
 - **Batch the frame across sectors; do not compile it.** One register, one pipeline and one outcome for several radio sectors
   divide all 74,000 bytecodes at once, and touch no safety rule. The planner, the grant ledger and the budget check then work per radio
   sector. Merely sharing wake-ups gained 5%, because each sector still runs its own code.
 - **Its price is latency.** The owner's 8 ms per sector are serial, and one sector's delay spike holds the whole frame. Earlier runs
   put that at 5 ms of median latency for two sectors and 20 ms for four. Two is the safer default; with CPython 3.14, which took
-  about 10% less in earlier runs, two sectors and shared streams also come to about half.
-- **Compiling instead has a lower bound of the same size, at far more risk.** The fixed 7.6 ms could fall to the skeleton's 2 ms only
-  if the register, the transport, the driver and the pipeline's glue were all kernels. Without the register, the bound is about 4.5 ms.
+  about 10% less in earlier runs, two sectors and shared streams come to about 53%.
+- **Compiling instead has a lower bound of the same size, at far more risk.** The fixed 6.7 ms could fall to the skeleton's 2 ms only
+  if the register, the transport, the driver and the pipeline's glue were all kernels. Without the register, the bound is about 3.6 ms.
 
 Measure any of it on a worker near capacity and with a node down too. There the third replica's work and the per-worker threads vanish,
 and the per-frame costs of the other two remain.

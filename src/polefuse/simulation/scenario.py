@@ -295,7 +295,7 @@ Event = (
 class Scenario(_Table, frozen=True):
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1
     duration_s: Annotated[float, Meta(ge=0.1, le=MAX_DURATION_S)] = 60
-    # Under the real clock. "batched" takes a tenth of the CPU time, but its sectors share their
+    # Under the real clock. "batched" takes a fifth of the CPU time, but its sectors share their
     # traffic, so use it for capacity tests only. See journal/batched-load-generator.md.
     generator: Literal["full", "batched"] = "full"
     site: SiteSettings = SiteSettings()
