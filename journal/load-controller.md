@@ -42,6 +42,19 @@ The rows for 1.1, 1.3, 2.0 and 2.6 predate the queue's term in the admission.
 | Bundles | Results after 4 s at 2.6 rose from 14% to 37%. The model charges per message and request; we did not measure the real saving. |
 | The queue's term in the admission | With the slow survivor, 1 of 8 runs was late instead of 3 of 5. Results in the first second after a kill at 1.4 fell from 99% to 96%. |
 
+## Results on real processes
+
+All ran on four cores of a shared VM. None has a simultaneous run of the previous code.
+
+| Rig | Result |
+|---|---|
+| Three `dense` workers on one core, with 1/1.5 of their CPU time: late outcomes of 2,500 in seconds 5 to 15 | 1,200 and 742. Earlier versions had 2,500. Full service returned within about 2 s. |
+| The same at 0.95, with eight pauses of the primary | Six had late outcomes, of 1 to 5 frames. The overload alone makes some late too. |
+| 100 intersections on three cores, one node stopped 60% of the time | None late in two runs. One had no `overload` abstain. The other had 100, which we did not locate; in the first, all shedding was during the start, when the nodes shared a core. |
+
+The capacity with a slow node is unknown, because one core could not generate 200 intersections on the busy host.
+A slow node without sectors has too little work to measure its loss, so it takes them again after each back-off, and is then detected again.
+
 ## What failed
 
 | Tried | Result |
@@ -58,6 +71,7 @@ The collapse came from takeovers: a standby's first fusion took about 250 ms the
 ## Not done
 
 - An abstain still costs 40% of a result on one real `dense` sector. Serving 90% of the capacity at twice the load needs about 10%, so one round and one publication would have to cover many frames.
+- The search for the highest share still makes frames late on a starved core, where one fusion takes over 100 ms.
 - Frames at the onset of an extreme overload can still be saved as `outage`.
 - **Uploads through a stalled commit.** Windows would have to last 15 frames instead of 5. That exceeds `EPOCH_LEAD_FRAMES`, needs uploads to name their grant, and at small budgets takes from the planner
   the bytes that it moves between poles. It also needs collections for frames without a decided plan. The stalled frames are late anyway, so it gains only the few frames after the stall.
