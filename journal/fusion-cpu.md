@@ -131,3 +131,17 @@ Doing less work gains more, but costs accuracy:
 
 The largest gain came from [the planner](token-value.md), which now grants about half the tokens.
 With it, one profile of real workers on a busy host gave 2.9 ms with `compact` and 2.55 ms with `dense`.
+
+## What fewer tokens would gain
+
+A standard sector of 25 intersections was replayed with the caches flushed between frames, on a busy host, once for each row. Nothing here was shipped.
+
+| µs per frame | Tokens | Measure | Estimate | Publish | Calibration | Proposals | Field accuracy, and missed per 100 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Shipped | 1,972 | 1,438 | 1,417 | 343 | 668 | 482 | 96.6, 0.29 |
+| `full_value_factor` 5, refreshed every 10 frames | 1,519 | 1,152 | 1,363 | 326 | 805 | 486 | 96.5, 0.32 |
+| Factor 10 | 1,339 | 1,028 | 1,347 | 316 | 863 | 484 | 96.6, 0.44 |
+| Shipped, with `steady_period_frames` 2 | 1,972 | 1,387 | 1,095 | 329 | 632 | 424 | |
+
+A third fewer tokens cost no accuracy on that seed, but save only 7% of the total, which is 0.18 ms per result. The estimates do not get cheaper, and knock detection
+gets dearer, probably because an upload below 16 tokens is examined in every frame. Halving the time needs fewer estimates and less calibration, which is a quarter of it.

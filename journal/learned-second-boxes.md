@@ -36,6 +36,18 @@ before a failover too. What a failover lost was mostly per slot: the mean score,
 The standing car that took 2.8 s was taken for a transient source, whose rate a sensor assumes until it has run for a while without one. It was slow
 only after a start or a failover, and remains so after all replicas restart.
 
+## Result on new seeds
+
+Scenes 2000 to 2095, closed-loop, in percent of the road users. The later figures include concurrent changes to calibration and alarms.
+
+| Scenes | Wrong | Worst tenth | Missed | Collisions warned | False alarms an hour |
+|---|--:|--:|--:|--:|--:|
+| 68 without a fault | 3.1 → 2.7 | 8.2 | 2.2 → 1.9 | 97% | 36 |
+| 14 with a knocked pole | 9.1 → 9.3 | 78 | 5.4 → 4.9 | 86% | 39 |
+| 14 with a wrong survey | 32.7 → 28.2 | 127 | 19.3 → 17.3 | 67% | 103 |
+
+In Mcity's test half, 78 of 2,905 published objects faster than 2 m/s face against their velocity, and 77 of 1,539 in the other half.
+
 ## What failed
 
 | Attempt | Result |
@@ -50,7 +62,7 @@ only after a start or a failover, and remains so after all replicas restart.
 
 ## PETS
 
-These changes raised the false objects of unfitted PETS from 19 to about 28 per 100 on its test half, and from 26 to 27 on its fit half. I blamed the
+These changes raised the false objects of unfitted PETS from 19 to between 27 and 31 per 100 on its test half, and from 26 to 27 on its fit half. I blamed the
 additional tokens, but withholding them again gave 26. Most are a sign that two cameras score near 0.5, and copies of real people from a camera 108 m away.
 They keep the corroboration and the motion that they took from passers-by, which `switch_rate` lets fade where other sensors miss the slot. At 3 instead of 1, it gave
 16 on the fit half and 24 on the test half, with the scenes unchanged. It is not shipped, because one of 750 tests, of cameras that report a near corner, failed with it.
