@@ -70,3 +70,11 @@ The weights depend on the live hazard scores, so fit them again when fusion or i
 
 The tester's second run had one car from the west counted as coming from the east. It was first seen standing inside the circle, where the direction came from its heading.
 A standing vehicle's heading is now used only if its next 4 m of path agree within 45°.
+That took the errors of seeds 7304 and 7106 from 13 and 18 vehicles to 9 and 14. The accuracy tables of docs/results/studies.md were measured just before it.
+
+## Open: skewed junctions
+
+SUMO's random network with seed 1 had a summed error of 1.9%, much of it diagonal legs that were named by either side. A leg is now named by the median direction
+of the passages within 20°; its gain was not measured alone. Seed 2 then had 10.5%. SUMO calls a branch of 36° "partly left" where the junction also has a straighter exit, and one of 44°
+"straight" where it has not. No fixed angle can match that. The exits of a leg would have to be known, from a map or from more traffic than one minute holds. The `passages`
+table could keep both directions, and let the query name them.
