@@ -99,6 +99,9 @@ with the rows of the budget that grow with frames. Neither term alone can yield 
 | The same for four | 1.7 | 8.5 | 57% |
 | Subscribers share streams | 1.7 | 7.2 | 49% |
 
+Half of the uploads proved to cost too much accuracy ([less-work-per-result.md](less-work-per-result.md)), so add five
+points to that row and those after it.
+
 - **Batch the frame across sectors; do not compile it.** One register, one pipeline and one outcome for several radio sectors
   divide all 74,000 bytecodes at once, and touch no safety rule. The planner, the grant ledger and the budget check then work per radio
   sector. Merely sharing wake-ups gained 5%, because each sector still runs its own code.
