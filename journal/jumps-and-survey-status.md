@@ -99,8 +99,8 @@ None of 300 healthy poles was reported in 60 s, on three new seeds.
   and seems to have followed that pole's proposal.
 - In 2 of those 90 new scenes, both with three masked poles of which one was faulty, a correct pole was excluded. Seed 3135 did that before too.
   Seed 3099 did not, and its error rose from 19 to 34. The cause was not examined.
-- Four deadlines are still longer than in 0.3.0: [Replaced tests](replaced-tests.md) lists the originals. They are a late pole beside a parallel street
-  (49 s for 45), a shift and turn at a small budget (15 for 10), pedestrians alone (120 for 30), and results beside a wrong survey (10 for 3).
+- Three deadlines are still longer than in 0.3.0, and [have expected failures](replaced-tests.md#restored-by-the-second-reader). They are a late pole beside a parallel street
+  (49 s for 45), pedestrians alone (120 for 30), and results beside a wrong survey (5 to 7 for 3).
 
 ## Opposite approaches
 

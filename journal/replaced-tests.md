@@ -111,3 +111,65 @@ Everywhere: `site restore --yes` got `--keep-credentials`; CACHE_DIRECTORY becam
 | test_replica_that_learns_of_its_replacement_is_not_ready | seed 579 no longer reaches that state; seed 531, node 2 |
 | test_retention_skips_gaps...: an undecided gap never counts as served | dropped with the witnesses that needed it |
 | spec: safeguard plan_revision | models/settings.pml (7 safeguards), models/witnesses.pml (6) |
+
+## Later changes
+
+The authors recorded these too. A third model compared their lists with the history of `tests/` and `audit/`, and found no loosened test that they had omitted.
+Its own changes are in the last section, and its verdicts in the [second review](review-of-wrong-answers.md#second-review).
+
+### Survey status and knocks
+
+| Was | Now |
+|---|---|
+| Expected failures `shifts_all_poles` and `latency_that` | `test_survey_status.py`: a common shift of 3 m gives `relative`. |
+| Expected failures `queued_street` and `occluded_street`; `test_wrong_survey_on_one_street_is_reconciled`, which passed on three seeds | `test_ambiguous_streets.py`: every site is `unverified` until it is found, and a number of them are found. That number fell from 5 to 4 of 8 for queues, with an expected failure for 5. |
+| Expected failures for a common heading error, poles that are late together, moved poles within a second, two occluded seeds, `another_approach`, `reported_and_recover`, `stays_doubtful`, `settled_intersection` | Ordinary tests with the same limits |
+| Longer deadlines for repaired poles, a camera failure, and a proposal beside a late pole | Those of 0.3.0 |
+
+### Second boxes and handover
+
+| Was | Now |
+|---|---|
+| Expected failures `frequent_second_box`, `noisy_group`, `ordinary_length_without`, `only_pole_of_a_sector`, `noisy_camera_and_radar`, 8 tokens at 2 Hz, `starting_queue` at a full budget | Ordinary tests, with the same limits or stricter ones |
+| The runner beside a cyclist, "mostly" and "always"; the surface bias, by its mean and its maximum | One test each, with the stricter limit |
+| Cluttered site 71002; no unflagged miss with a dozen tokens | Both fail now, and are expected failures with their old limits. |
+
+### The order of votes, and load
+
+| Was | Now |
+|---|---|
+| Expected failure `power_failure`, and rereads of all but the last result | Rereads of every result, with any node absent |
+| A lost result was excused if only its proposer had it | Only if that proposer is distant or has just restarted. `check_rereads` and `check_lost_frames` are stricter likewise, and `check_stream_gaps` is new. |
+| The last result returns with an unmounted volume | The same with distant nodes, since near ones lose nothing |
+| A random search for the planted fault "a lone vote is adopted" | A script that shows it |
+| The search for "trust in local files" from 4.0 to 5.0 s | From 4.6 to 5.6 s. It must still find the planted fault, and pass without it. |
+| Two tests assumed that node 1 is the usual voter | Either node |
+| The import of a 0.1.0 volume excused 11 frames | None |
+| Expected failures `saturated_servers` and `lagging_standby` | Ordinary tests. The weaker `test_thinned_sector_moves_to_a_member_with_idle_cpu` is deleted. |
+| A survivor that loses a third of its CPU time | Unchanged, and an expected failure for a while. One of eight neighbouring kill times still makes a frame late. |
+
+### Coverage, adapters and tools
+
+| Was | Now |
+|---|---|
+| A result is incomplete exactly if it has an unobserved area, in a test and in the audit | The contract changed. The flag implies an area, an impaired pole implies the flag, and a complete result's area must be provisional. |
+| The pole's package imports only its requirements | Also the three libraries of its `camera` extra |
+| Parquet equals JSON | It has a null `is_provisional` where JSON omits the field. |
+| An idle NTCIP standby keeps the working address, over real sockets | It writes to every address, in virtual time. No socket is involved any more. |
+| The tests of refusing addresses, damaged SNMP responses, the radio's channels, real subscribers, shed shares and malformed snapshots | The same assertions on the new interfaces |
+| One new image ends a camera's freeze | Two in a row must. That is stricter, but a camera that sends each image twice now never recovers: expected failure `each_image_twice`. |
+| A frozen host volume blocks no vote | The same assertions. The test waits for the shared writer instead of its own. |
+| A node that missed new credentials answers its first request with 503 | LOOSER: it does so once it has logged `peer_authority_unknown`, and still 4 s later. The manual promises no more, so it can serve an old token until then. |
+| The dashboard's tests start `polefuse up` | They pass `--no-archive`, and `test_studies.py` covers the default. |
+
+### Restored by the second reader
+
+| Test | Change |
+|---|---|
+| `queued_street`, `occluded_street`, `latency_that` | Expected failures again, since the input can decide them. The occluded seeds are new, because the old ones pass. |
+| A found survey error is reported as misaligned | Asserted again |
+| Moved poles at a small budget, 15 s; a second move, 30 s | They pass at the 10 and 12 s of 0.3.0, which are back. |
+| A late pole beside a parallel street, 17 s | The 13 s of 0.3.0 are an expected failure. |
+| Results beside a wrong survey, from 10 s | From 5 s, or 7 s for a shift of 30 m. The 3 s of 0.3.0 are an expected failure. |
+| A latency among pedestrians, 120 s | Unchanged. The 30 s of 0.3.0 were an expected failure already. |
+| The audit called every gap in a replay a violation | It accepts one whose frames are all undelivered and within a fault of several nodes, as the contract does. |

@@ -9,6 +9,8 @@ A looser test, a caveat, a line in `status` or an internal value ends no row.
 the proposal is accepted. New seeds were tried only where a count is given. The counts were measured while
 fusion was still changing.
 
+A [second review](#second-review) followed the next fixes, and its verdicts take precedence.
+
 ## Verdicts
 
 | Verdict | Rows | Evidence |
@@ -63,3 +65,49 @@ fusion was still changing.
 | Misplaced objects at 3 Hz | The limit of 3.1% stays slightly looser than the 2.94% of 0.3.0. The service has 2.98%, four observations more in 9,363. |
 | Decoded variances of `compact` | The added position error is checked to 20% only in the codec's test. At 4 to 8 bytes it is up to 27% below the stated one, which errs on the safe side. |
 | Object IDs, alarms, detector input, the size of a column header | As strict or stricter, or a consequence of a new format. |
+
+## Second review
+
+Another model, which also wrote none of the fixes, judged the rows that had stayed open. It used the same three endings. No person has reviewed this.
+
+| Verdict | Rows | Evidence |
+|---|---|---|
+| Fixed | `stays_doubtful` | The old assertion holds. On real processes, an excluded pole stayed excluded through three failovers and a restart of all nodes, with no traffic to find it again. |
+| Fixed | `runner_beside`, `frequent_second_box` | The old limits hold. On five new seeds each, 1 of 700 results merged the two, and none of 950 had a second object. |
+| Fixed on the test's seeds | `noisy_group` | Ten new seeds lack 1.3% of the pedestrians. That is better than the earlier 2.1%, but above the test's 1%. |
+| Fixed | `reported_and_recover`, `settled_intersection`, `surface_bias`, `ordinary_length_without`, `starting_queue` at a full budget, two cases of `incomplete_flag`, a lone pole's uploads after a takeover | The old assertions hold. New seeds were not tried. |
+| Fixed | `another_approach` | Five new seeds pass. The review found a variant with opposite approaches, which is [fixed too](jumps-and-survey-status.md#opposite-approaches). |
+| Fixed | The note on failovers and weak detections | It has tests now. After a restart of all replicas, the weak standing car is still slow. |
+| Said in a field | `shifts_all_poles`, and a constant common latency | No token depends on them. `survey_status` is at best `relative`, whose meaning excludes them. Healthy results have the same value, so no adapter can take a safe side. |
+| Said in a field | `touching_a_cyclist`, `opposite_ends`, `three_intersections`, `dense_crowd` | Unchanged. |
+| Said in a field | What only an excluded pole sees | Results name the pole, and three quarters of the missed road users lie in the unobserved area. The rest are in `unverified` results, which place no call. |
+| Open, with a failed attempt | `queued_street` | `unverified` does not end it: 0.3.0 reconciles all 8 sites, and this version finds 4. [Attempt](jumps-and-survey-status.md#proposals). |
+| Open, with a failed attempt | `occluded_street` | It is much better, not worse: 12 of 13 seeds are found in 90 s, and 0.3.0 reconciles 2 of the first 9. Lower thresholds left the rest. |
+| Open, with a failed attempt | `latency_that` | A step on all poles at once shows in their own views, so the input can decide it. [Attempt](bug-unobservable-pole-errors.md). |
+| Open, with a failed attempt | `pedestrians_alone`, `common_heading_error` | [Attempts](jumps-and-survey-status.md#proposals). |
+| Open, with a failed attempt | `conflicts`, `left_turn`, `hard_start`, `late_takeover` | [Attempts](one-hazard-model.md), with a patch. None shows a bound. |
+| Open, with a failed attempt | `dozen_tokens`, `behind_a_camera` | [Attempts](learned-second-boxes.md#what-failed). |
+| Open, with a failed attempt | `misses_and_clutter`, `always_mislabels` | [Attempts](learned-second-boxes.md#other-open-issues). The car that is listed again on site 71002 is a new failure, and has none. |
+| Open, with a fix that was not shipped | `decoded_variances` | [A corrected copy](learned-second-boxes.md#other-open-issues) passes, but changes the hash of a released bundle. |
+| Open, with only an attempt from before 0.3.0 | `adjacent_pedestrians` | [That attempt](bug-delayed-camera-pedestrian-withheld.md) needed each camera's field of view, which sensors can now declare. Nobody has tried it since. |
+| Open, with no attempt | `masked_detectors`, `late_pole_beside`, `large_survey_error`, `each_image_twice` | The review added their tests. The second and the third passed in 0.3.0. |
+
+No further row is forced by a sensor, since none has a bound or a reference filter. Most open rows give complete results that are wrong. With `masked_detectors` and `each_image_twice`, results name the pole.
+
+### What it found
+
+- **A mask can exclude a correct pole, without any fault.** Three exact detectors that are masked to their own approaches suffice, in three of nine seeds. The pole becomes `inconsistent`, as in 0.3.0.
+  The two random scenes with an excluded correct pole, seeds 3099 and 3135, have masks and the same flag.
+- **A blind zone places no call for up to 300 s** if its sensors declare no field of view and all poles work. Results mark the area as provisional, but NTCIP waits for `no_activity_s`. The guarantees now say so.
+- **While a pole is impaired, zones without recorded traffic call constantly,** even if three working poles face them. After a restart of all nodes, that is every zone until its next road user.
+- **Both checkers raised a false alarm after a power failure.** Their final reread stopped at the lost gap, so `polefuse run` and the audit reported P3 as broken. Both now continue.
+- The standing car with a score of 0.5 that made a real video's results incomplete did not reproduce with synthetic detections. Later changes ended it in that video, and it has no test.
+
+### The arguments of the fault model
+
+| Entry | Verdict |
+|---|---|
+| The last result | It holds. A proposer's vote without a proof equals a lost proposal, and the code's conditions for writing at once are those that the page lists. But writing at once above 24 ms or 44% of load is a choice for the deadline, not a necessity. The sizing guide's load, 28 to 36%, is below that. |
+| `wrong_clock` | It holds for a pole's first hello, if the pole has no time source of its own. Not reserving the bytes is a choice, so the row stays. |
+| `derive` | It is true that a member can forge its poles, but the test is about a node that is no member, and keys per sector would fix that. There is no pair of runs and no attempt, so the row stays. |
+| `many_addresses` | An attacker on the path can deny service anyway. One who can only listen and send could be told apart by a proof of the address, so the row stays. The page no longer implies that no remedy can exist. |

@@ -39,7 +39,7 @@ def test_dense_crowd_is_counted(tmp_path):
     assert (fuse_batches(layout, batches)[1][-1].objects.scores > 0.5).sum() >= 0.9 * 150
 
 
-@mark_known_issue("road users that step out from behind a bus have too few tokens")
+@mark_known_issue("the predicted gaps are a few decimetres off, so shallow conflicts are missed")
 def test_alarms_find_nine_of_ten_conflicts_in_the_field_world():
     world = {"sensors": {"profile": "field"}, "traffic": {"behaviour": "rough"}}
     for seed in range(301, 305):
