@@ -111,3 +111,18 @@ No further row is forced by a sensor, since none has a bound or a reference filt
 | `wrong_clock` | It holds for a pole's first hello, if the pole has no time source of its own. Not reserving the bytes is a choice, so the row stays. |
 | `derive` | It is true that a member can forge its poles, but the test is about a node that is no member, and keys per sector would fix that. There is no pair of runs and no attempt, so the row stays. |
 | `many_addresses` | An attacker on the path can deny service anyway. One who can only listen and send could be told apart by a proof of the address, so the row stays. The page no longer implies that no remedy can exist. |
+
+### On real processes
+
+Three nodes ran 2 to 12 intersections on five shared cores, at f3b755e7, again after the changes to existence and load, and in part at d97b0011.
+A recorder kept what every node streamed, and compared the rereads byte for byte. Systemd and its timer were not run, only their commands.
+
+| Promise | Tried | Result |
+|---|---|---|
+| A power failure loses no result among near members | 30 kills of all nodes, most just after a delivery. One node then stayed down, or had an empty or older disk. | Every result of the last second reread identically. The page cache survived these kills. |
+| The same, without unsynced writes | Three audited runs with `power_loss`, and an empty, stale or corrupt disk | P2 and P3 held. One run beside another cluster had 8 late outcomes, long after its faults. |
+| A single fault makes nothing late | `audit/scenarios/disks.toml`, seed 8812 | 76 of 6,000 were late while another cluster started on the same cores, at up to 654 ms. Alone, none was, and the slowest took 194 ms. |
+| Released data opens whole | A site and its backups from 8723e83, twice | All results reread identically. |
+| New credentials, and late volumes | A restore without one node, its return, and an import of three volumes, twice | That node's first answer to an old token was 503. The import brought back every delivered result. |
+| Retention is "at least" | 15 s, across a restart of all nodes and with a stale node alone, once | Nothing expired early or came back with other bytes. |
+| Calls continue | A waiting pedestrian whom each of four poles detects in 70% of the images; 12 node kills and four restarts of all | The call never dropped. |
