@@ -84,7 +84,7 @@ def generate_true_results(rows, frames):
 def derive_measures(results):
     """Return the times of events by their kind and source, and the queue lengths of each second."""
     bank = DetectorBank(ControllerSettings(0, "controller", "private"))
-    buses, meter = BusTracker(PrioritySettings(), None), QueueMeter(MAP, DEFAULT_RANGE_M)
+    buses, meter = BusTracker(PrioritySettings(), None, 0), QueueMeter(MAP, DEFAULT_RANGE_M)
     red_lights = RedLightMonitor(MAP, SimpleNamespace(find_red_s=lambda *_: 1.0))
     bank.set_map(MAP, DEFAULT_RANGE_M)
     buses.set_map(MAP)

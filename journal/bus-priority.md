@@ -31,6 +31,13 @@ both adapters know the site's clock, so every attempt except the primary's first
 A new process first cancelled everything at once. The test against Net-SNMP showed it cancelling the request of a bus that it had not yet seen five times, and
 then requesting again, which a controller's reservice timer may refuse. It now waits 1.5 s. The virtual-time tests had missed that, because they only counted rows.
 
+That timer was the wrong condition. With real processes, a primary that restarted or resumed cancelled the standby's request, and requested again 1.1 s and 0.8 s later.
+The 1.5 s counted from the start, but its results began up to a second later, whereas in virtual time they began at once. A second cause showed in the code: a new process
+admits only a moving bus, so it cancelled the request of one that waited at the red light. The sweeps now wait while the demand is unknown: until 12 results that were
+captured after the start have arrived (at most 5 s), while any bus is not admitted in those 5 s (the feeds may be unread), and while a bus has not moved (at most `max_standing_s`).
+Six scripted returns all cancelled before, and none does now. All 300 random failovers pass. Exempting buses beyond `max_arrival_s` failed, because a bus that stops
+gets a later arrival than the one that admitted it. The cost is that a dead adapter's request stays up to 30 s longer if a bus is parked on the approach.
+
 ## Lateness
 
 A feed's position is often 30 s old, so it cannot simply be matched by distance. The adapter lists the vehicles that could have got to the bus, and takes the least

@@ -179,6 +179,44 @@ def test_only_adapter_withdraws_its_predecessor_s_request_at_its_start():
     assert not signal.controller.priority.rows
 
 
+@pytest.mark.parametrize("fault", ["restart", "pause"])
+@pytest.mark.parametrize(("result_delay_s", "is_standing"), [(1.4, False), (4, False), (0, True)])
+def test_returning_primary_continues_the_standby_s_request(fault, result_delay_s, is_standing):
+    """The primary returns at 10 s. The bus may stand from 8 s to 16 s."""
+
+    def list_objects(time_s):
+        if is_standing and 8 < time_s < 16:
+            return [build_road_user("bus", -140)]
+        return BUS(time_s - 8 * (is_standing and time_s >= 16))
+
+    signal = run_signal(list_objects, 0)
+    signal.start_adapter("standby")
+    signal.run_until(1)
+    apply_fault(signal, fault, 9)
+    assert signal.list_open_strategies() == [4]
+    signal.messages.clear()
+    signal.unsubscribed = {"primary"}
+    signal.run_until(10 + result_delay_s)
+    signal.unsubscribed = set()
+    signal.run_until(20)
+    assert not signal.list_message_times("cancel") and not signal.list_message_times("request")
+    assert signal.list_message_times("update")[-1] > 16
+    signal.run_until(30)
+    assert not signal.controller.priority.rows
+
+
+@pytest.mark.parametrize(
+    ("later_objects", "timeout_s"),
+    [(None, 5), ([build_road_user("bus", -50, object_id=2)], 30)],
+    ids=["abstains", "parked bus"],
+)
+def test_new_adapter_keeps_its_predecessor_s_request_only_until_a_timeout(later_objects, timeout_s):
+    signal = run_signal(lambda time_s: BUS(time_s) if time_s < 8 else later_objects, 8)
+    apply_fault(signal, "restart", 1)
+    signal.run_until(9.2 + timeout_s)
+    assert not signal.controller.priority.rows
+
+
 @pytest.mark.parametrize("seed", [110, 122, *range(8)])
 def test_random_faults_leave_no_request_duplicated_or_standing(seed):
     """In the first two, a late attempt of the primary coincides with one of the standby."""

@@ -25,8 +25,6 @@ from polefuse.maps.geometry import Approach, DetectorZone, IntersectionMap
 from polefuse.results.schema import DetectedObject, Result
 
 _MAX_TIMER_S: Final = 0.1
-# A new process needs this time to find the bus for which its predecessor has a request.
-_FIRST_SWEEP_DELAY_S: Final = 1.5
 # A process that has not run for longer may have been replaced meanwhile, and counts as new.
 _MAX_STALL_S: Final = 0.5
 
@@ -73,11 +71,11 @@ class ControllerSession:
         self._buses: BusTracker | None = None
         if settings.priority:
             self._buses = BusTracker(
-                settings.priority, self._find_lateness_s if options.adherence else None
+                settings.priority, self._find_lateness_s if options.adherence else None, now_s
             )
         self._requesters: dict[int, PriorityRequester] = {}  # by strategy
         self._swept_lease_s: float | None = None  # the start of the lease that has had sweeps
-        self._first_sweep_s, self._advanced_s = now_s + _FIRST_SWEEP_DELAY_S, now_s
+        self._advanced_s = now_s
         self._projection, self._queues = LocalProjection(0, 0), QueueMeter(IntersectionMap(), 0)
         self._newest: tuple[Result, float, float] | None = None  # with unix_s and now_s
         self._unix_s, self._has_map = 0.0, False
@@ -163,7 +161,8 @@ class ControllerSession:
         """Queue the datagrams that are due, and return the monotonic time of the next call."""
         self._unix_s, due_s, is_suspended = unix_s, now_s + _MAX_TIMER_S, now_s < self.resume_s
         if now_s - self._advanced_s > _MAX_STALL_S:
-            self._first_sweep_s = now_s + _FIRST_SWEEP_DELAY_S
+            if self._buses:
+                self._buses.begin_startup(now_s)
             self._discard_requests()
         self._advanced_s = now_s
         if self._recorder:
@@ -198,7 +197,9 @@ class ControllerSession:
             self._swept_lease_s = self.lease.start_s
         for strategy, requester in self._requesters.items():
             if is_new_lease:
-                requester.schedule_sweeps(self._first_sweep_s, now_s)
+                requester.schedule_sweeps(now_s)
+            if not self._writer.is_stopping and buses.is_demand_unknown(strategy, now_s):
+                requester.postpone_sweeps(now_s)
             requester.send_message(demands.get(strategy), self.lease.round_trip_s, now_s, unix_s)
 
     def _set_groups(self, groups: set[int]) -> None:

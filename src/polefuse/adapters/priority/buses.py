@@ -21,6 +21,9 @@ _LOSS_TIMEOUT_S: Final = 1.0
 _MIN_EXPECTED_SPEED_M_S: Final = 4.0
 _DEPARTURE_MARGIN_S: Final = 2.0
 _LATENESS_CHECK_INTERVAL_S: Final = 1.0
+# A new process needs this many results to find the bus for which another process has a request.
+_STARTUP_RESULT_COUNT: Final = 12
+_STARTUP_TIMEOUT_S: Final = 5.0  # for those results, and for the first content of the feeds
 
 # Returns the seconds by which a bus on an approach is behind its schedule, or None if unknown.
 LatenessSource = Callable[[Approach, DetectedObject], float | None]
@@ -50,17 +53,39 @@ class _Bus:
 class BusTracker:
     """Follows the buses on the approaches that have a strategy. Without get_lateness_s, all ask."""
 
-    def __init__(self, settings: PrioritySettings, get_lateness_s: LatenessSource | None) -> None:
+    def __init__(
+        self, settings: PrioritySettings, get_lateness_s: LatenessSource | None, now_s: float
+    ) -> None:
         self._settings, self._get_lateness_s = settings, get_lateness_s
         self._map = IntersectionMap()
         self._approaches: list[tuple[int, Approach]] = []  # with their strategies
         self._buses: dict[int, _Bus] = {}  # by object ID
         self._served_ids: dict[int, int] = {}  # by strategy
         self._sequences = Counter[int]()  # by strategy
+        self.begin_startup(now_s)
 
     @property
     def strategies(self) -> set[int]:
         return {strategy for strategy, _ in self._approaches}
+
+    def begin_startup(self, now_s: float) -> None:
+        """Record that this process may have missed the results before now_s."""
+        self._startup_s, self._result_count = now_s, 0
+
+    def is_demand_unknown(self, strategy: int, now_s: float) -> bool:
+        """Return whether a process that has followed the results for longer may have a demand."""
+        elapsed_s = now_s - self._startup_s
+        is_starting = elapsed_s < _STARTUP_TIMEOUT_S
+        if is_starting and self._result_count < _STARTUP_RESULT_COUNT:
+            return True
+        # A bus that has stood since the startup is not admitted here, but may have been before.
+        return (is_starting or elapsed_s < self._settings.max_standing_s) and any(
+            bus.strategy == strategy
+            and not bus.is_admitted
+            and (is_starting or bus.checked_s == -math.inf)
+            and now_s - bus.seen_s < _LOSS_TIMEOUT_S
+            for bus in self._buses.values()
+        )
 
     def set_map(self, geometry: IntersectionMap) -> None:
         """Use the approaches of geometry."""
@@ -71,6 +96,7 @@ class BusTracker:
 
     def add_result(self, result: Result, capture_s: float) -> None:
         """Follow the buses of result, whose capture was at that monotonic time."""
+        self._result_count += capture_s >= self._startup_s
         self._buses = {
             key: bus for key, bus in self._buses.items() if capture_s - bus.seen_s < _LOSS_TIMEOUT_S
         }

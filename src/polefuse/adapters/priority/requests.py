@@ -93,10 +93,15 @@ class PriorityRequester:
         """Call this instead of send_message while another process drives the controller."""
         self._step, self._exchange, self.is_requesting = _Step.NONE, None, False
 
-    def schedule_sweeps(self, earliest_s: float, now_s: float) -> None:
+    def schedule_sweeps(self, now_s: float) -> None:
         """Record that another process may have made a request, or may just be making one."""
-        self._sweep_times_s = [max(now_s, earliest_s), now_s + _SWEEP_DELAY_S]
+        self._sweep_times_s = [now_s, now_s + _SWEEP_DELAY_S]
         self._handover_end_s = now_s + _SWEEP_DELAY_S
+
+    def postpone_sweeps(self, now_s: float) -> None:
+        """Start no sweep at now_s, because another process's request may still have a bus."""
+        earliest_s = math.nextafter(now_s, math.inf)
+        self._sweep_times_s = [max(time_s, earliest_s) for time_s in self._sweep_times_s]
 
     def send_message(
         self, demand: Demand | None, round_trip_s: float, now_s: float, unix_s: float
