@@ -45,9 +45,36 @@ A test through MediaMTX found three defects.
 
 - A frozen picture that x264 encodes again has 40 to 61 distinct images, of which a slow detector sees a few per key frame. Each one that it had skipped made the camera work
   for another 5 s. Now two new images in a row must end the fault. Over 60 s at four images a second, the share that counts as frozen rose from 0.64 to 0.76 with constant quality,
-  and from 0.48 to 0.63 with a constant bit rate. The first report still takes 14 to 22 s. A checksum of every decoded image would shorten that, and was not built.
+  and from 0.48 to 0.63 with a constant bit rate. The first report still takes 14 to 22 s. The section below has the attempts to shorten that.
 - A video file with under 1,000 processed images was frozen from its second pass, since all its checksums were known. Its end now clears them.
 - FFmpeg probed each connection of a 7 Hz stream for 5 s. `fpsprobesize=0` left 3.1 s, and `analyzeduration` of 0.5 s leaves 1.1 to 1.4 s.
+
+## A frozen picture that is still encoded (open)
+
+`tests/known_issues/test_frozen_cameras.py` shows it. For these attempts, OpenCV's `vtest.avi` ran for 5 s at 512x384 and 10 Hz, and then one image was held for 35 s (15 s for QP 38, MJPEG, the dark scene and noise of 0.2):
+unchanged (frozen), or with Gaussian noise of the stated grey levels (a live, still street). x264 encoded it with a key frame every 2 s. The table has the time until the first report.
+
+| Rule | QP 30 | CRF 23 | 500 kbit/s | Any, with a clock |
+|---|---|---|---|---|
+| Checksum of every third image (as shipped, with a slow detector) | 6.1 s | 27.1 s | Not found | Not found |
+| Checksum of every decoded image | 6.1 s | 23.6 s | Not found | Not found |
+| The same, without the top and bottom 40 rows | 6.1 s | 23.6 s | Not found | Not found |
+
+None called a live scene frozen. The guess that skipped images cause the delay was wrong: the rate control keeps changing the quantizer, so the key frames really differ.
+Cropping the clock gains nothing, because its changes alter the decoded pixels outside the margins too.
+
+A tolerance would have to separate these shares of identical pixels in consecutive key frames, all with a clock and without the margins:
+
+| Encoder | Frozen | Live, noise 0.2 | Live, noise 0.3 | Live, noise 1 | Live, noise 1, mostly clipped to black |
+|---|---|---|---|---|---|
+| CRF 23 | 0.40, rising to 0.93 at the fifth pair | 0.37 to 0.59 | 0.34 to 0.38 | 0.22 | 0.65 |
+| QP 38 | 0.68 to 0.99 | 0.28 to 0.36 | 0.21 to 0.25 | 0.18 to 0.21 | 0.49 to 0.59 |
+| 500 kbit/s | 0.23 to 0.48 | | 0.29 to 0.31 | 0.22 | |
+| MJPEG | 1.00 | 0.93 to 0.94 | 0.82 | 0.52 to 0.54 | 0.70 |
+
+No single threshold does. At a constant bit rate, the mean difference of 16x16 blocks does not either: 0.17 to 0.19 grey levels when frozen, and 0.19 with noise of 0.3.
+A threshold of 0.9 for H.264 alone would find the CRF case after about 11 s, with or without a clock. It was not built: cameras reduce noise before they encode, no recording of one was available, and a
+wrong threshold makes a working camera blind on every quiet street. That rule needs such recordings first. Evidence from outside the image, such as another sensor that sees motion in the camera's field, was not tried.
 
 ## Time
 

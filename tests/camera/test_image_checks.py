@@ -5,7 +5,13 @@ import numpy as np
 import pytest
 
 from polefuse.camera.image_checks import ImageMonitor
-from tests.support.camera import SIZE_PX, add_noise, build_model, draw_background
+from tests.support.camera import (
+    SIZE_PX,
+    add_noise,
+    build_model,
+    draw_background,
+    list_encoded_faults,
+)
 
 BACKGROUND = draw_background()
 
@@ -73,3 +79,11 @@ def test_repeated_images_are_frozen_after_the_timeout_but_a_still_scene_is_not()
     faults = list_faults(*6 * cycle, skipped, *cycle, *live, is_noisy=False)
     assert faults == 13 * [None] + 10 * ["its image is frozen"] + [None]
     assert not any(list_faults(*20 * [BACKGROUND]))
+
+
+@pytest.mark.parametrize(
+    ("rate_options", "has_clock"), [({"crf": "23"}, True), ({"qp": "38"}, False)]
+)
+def test_encoded_still_scene_with_sensor_noise_is_not_frozen(rate_options, has_clock):
+    images = (add_noise(BACKGROUND, index) for index in range(75))
+    assert not any(list_encoded_faults(images, rate_options, has_clock))

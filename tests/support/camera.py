@@ -1,6 +1,7 @@
 """A camera with known truth, its videos, and tiny ONNX detectors that find one red box."""
 
 import math
+from fractions import Fraction
 
 import av
 import cv2
@@ -9,6 +10,7 @@ import onnx
 import onnx.parser
 
 from polefuse.camera.calibration import calibrate_camera
+from polefuse.camera.image_checks import ImageMonitor
 from polefuse.camera.settings import CameraSettings, ControlPoint, Lens
 
 SIZE_PX = (640, 360)
@@ -84,6 +86,24 @@ def write_video(path, images):
         for image in images:
             container.mux(stream.encode(av.VideoFrame.from_ndarray(image)))
         container.mux(stream.encode())
+
+
+def list_encoded_faults(images, rate_options, has_clock):
+    """Return the fault of each image of a 5 Hz H.264 stream with a key frame every 2 s."""
+    encoder, decoder = av.CodecContext.create("libx264", "w"), av.CodecContext.create("h264", "r")
+    (encoder.width, encoder.height), encoder.pix_fmt = SIZE_PX, "yuv420p"
+    encoder.time_base, encoder.gop_size, encoder.thread_count = Fraction(1, 5), 10, 1
+    encoder.options = {"tune": "zerolatency", "preset": "veryfast", **rate_options}
+    monitor, faults = ImageMonitor(draw_background(), build_model(), freeze_timeout_s=5), []
+    for index, image in enumerate(map(np.copy, images)):
+        if has_clock:
+            cv2.putText(image, f"12:00:{index // 5:02}", (10, 22), 0, 0.7, (255, 255, 255), 2)
+        frame = av.VideoFrame.from_ndarray(image)
+        frame.pts = index
+        (packet,) = encoder.encode(frame)
+        (decoded,) = decoder.decode(packet)
+        faults.append(monitor.find_fault(decoded.to_ndarray(format="rgb24"), index / 5))
+    return faults
 
 
 _FIND_RED_BOX = """
