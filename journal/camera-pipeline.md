@@ -46,6 +46,7 @@ A test through MediaMTX found three defects.
 - A frozen picture that x264 encodes again has 40 to 61 distinct images, of which a slow detector sees a few per key frame. Each one that it had skipped made the camera work
   for another 5 s. Now two new images in a row must end the fault. Over 60 s at four images a second, the share that counts as frozen rose from 0.64 to 0.76 with constant quality,
   and from 0.48 to 0.63 with a constant bit rate. The first report still takes 14 to 22 s. The section below has the attempts to shorten that.
+  That rule left a camera that sends each image twice blind for good after one freeze, so copies of a new image within 0.5 s no longer interrupt the sequence.
 - A video file with under 1,000 processed images was frozen from its second pass, since all its checksums were known. Its end now clears them.
 - FFmpeg probed each connection of a 7 Hz stream for 5 s. `fpsprobesize=0` left 3.1 s, and `analyzeduration` of 0.5 s leaves 1.1 to 1.4 s.
 

@@ -87,3 +87,13 @@ def test_repeated_images_are_frozen_after_the_timeout_but_a_still_scene_is_not()
 def test_encoded_still_scene_with_sensor_noise_is_not_frozen(rate_options, has_clock):
     images = (add_noise(BACKGROUND, index) for index in range(75))
     assert not any(list_encoded_faults(images, rate_options, has_clock))
+
+
+def test_camera_that_sends_each_image_twice_recovers_from_a_freeze():
+    background = draw_background()
+    monitor = ImageMonitor(background, build_model(), freeze_timeout_s=5)
+    faults = [monitor.find_fault(background, index / 10) for index in range(60)]
+    assert faults[-1] == "its image is frozen"
+    for index in range(60, 160):
+        fault = monitor.find_fault(add_noise(background, index // 2), index / 10)
+    assert fault is None

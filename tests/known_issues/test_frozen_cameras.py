@@ -2,14 +2,7 @@
 
 import pytest
 
-from polefuse.camera.image_checks import ImageMonitor
-from tests.support.camera import (
-    add_noise,
-    build_model,
-    draw_background,
-    draw_scene,
-    list_encoded_faults,
-)
+from tests.support.camera import draw_scene, list_encoded_faults
 from tests.support.known_issues import check_precondition, mark_known_issue
 
 
@@ -22,14 +15,3 @@ def test_encoded_frozen_picture_is_found_within_10_s(has_clock):
     faults = list_encoded_faults(live + 50 * live[-1:], {"crf": "23"}, has_clock)
     check_precondition(not any(faults[: len(live)]), "the live images are accepted")
     assert faults[-1] == "its image is frozen"
-
-
-@mark_known_issue("a freeze ends only with two new images in a row")
-def test_camera_that_sends_each_image_twice_recovers_from_a_freeze():
-    background = draw_background()
-    monitor = ImageMonitor(background, build_model(), freeze_timeout_s=5)
-    faults = [monitor.find_fault(background, index / 10) for index in range(60)]
-    check_precondition(faults[-1] == "its image is frozen", "the camera has frozen")
-    for index in range(60, 160):
-        fault = monitor.find_fault(add_noise(background, index // 2), index / 10)
-    assert fault is None

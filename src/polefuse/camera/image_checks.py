@@ -15,6 +15,8 @@ _SAMPLE_STRIDE: Final = 3
 _MIN_CONTRAST: Final = 4.0  # the standard deviation of the grey levels
 # A frozen picture that is encoded again repeats with the period of the key frames.
 _REMEMBERED_IMAGE_COUNT: Final = 1000
+# A camera that captures at a lower rate than it encodes sends each image for up to this long.
+_MAX_DUPLICATE_AGE_S: Final = 0.5
 
 # The background is compared in tiles, of which traffic hides only some. The margins at the top and
 # the bottom are left out, since text that the camera draws there does not move with the scene.
@@ -91,7 +93,11 @@ class ImageMonitor:
             self._is_frozen = False
         elif time_s - self._changed_s > self._freeze_timeout_s:
             self._is_frozen = True
-        self._was_new = is_new
+        is_duplicate = (
+            checksum == next(reversed(self._checksums))
+            and time_s - self._changed_s < _MAX_DUPLICATE_AGE_S
+        )
+        self._was_new = is_new or (self._was_new and is_duplicate)
 
     def _compare_background(self, spectra: Spectra, time_s: float) -> None:
         turns_deg = (self._measure_turn_deg(spectra, item) for item in self._references)
