@@ -108,5 +108,23 @@ A second reader masked three poles to their own approaches. Two opposite queues 
 threshold of 13, and the correct pole was excluded. Departures were discounted only where all traffic went one way. A turn with a long shift, between poles that have never agreed, now also counts only arrivals (9.3).
 None of six seeds has a proposal since.
 
-In three of nine such seeds, the pole still becomes inconsistent after about 45 s. Its exemption is judged frame by frame, and probably lapses whenever its queue lies inside the coarse views of the others. Remembering the
-share of its travel that no other pole could see is untried.
+In three of nine such seeds, the pole still became inconsistent after about 45 s. The first guess was that its exemption lapsed only while its queue lay inside the others' views, and that remembering the share
+of its sightings outside them would help. A trace spoke against that, so it was not built. A view is the furthest sighting in each of 32 bearings, and only grows. It soon covers the opposite lane, so that share
+falls for good: from 100% in the first 10 s to 14% after 40 s (seed 1). The pole's own view covers the others' lanes in the same way, so their road users counted as its misses.
+
+A pole that has never agreed, has not moved and tracks its road users now misses an object only on its own paths: within 2 m of a point in its sighting log, and in that point's direction if the object moves.
+It tracks them if a quarter of the logged points have a direction. That share is about 0.8 for traffic and 0.03 for noise. The log existed already, so no record changed.
+
+| Pole 1, from the start | Before | Own paths |
+|---|---|---|
+| Masked, 60 s, seeds 1 to 12 | 3 excluded | None, and the evidence stays below 0.5, against a threshold of 7 |
+| Masked, 240 s, seeds 1 to 12 | 4 excluded | The same as in 60 s |
+| Turned by 30°, 90° or 180°, seeds 1 to 8 | All 24 excluded, in 5 to 16.5 s | The same times |
+| Mirrored, or with halved ranges, seeds 1 to 8 | All 16 excluded, in 5 to 42.5 s | The same times |
+| Random positions (σ = 20 m), 60 s, seeds 1 to 8 | None excluded | None excluded |
+| Other traffic in the same lanes, 60 s, seeds 1 to 8 | None excluded | None excluded |
+
+A variant that also waited for two failed searches gave the same results in 60 s. It was dropped, because a new owner restores the views but not the count of searches.
+
+The last two rows are open, and this comparison found them. Over 40% of the random positions lie outside the others' views, which exempts the pole. Requiring tracks for that exemption too is untried, and might
+exclude a correct pole with much clutter. `noise_from_the_start` is its expected failure. The last row has neither a diagnosis nor a test.
