@@ -44,7 +44,7 @@ bounds-tests: install
 	$(NICE) $(BIN)/polefuse run field --clock virtual --set duration_s=2 \
 		--set site.intersections=9 --output runs/bounds >/dev/null
 	$(NICE) $(PYTEST) -n $(call count_workers,3) -m "not processes" \
-		$(addprefix tests/,codec fusion planner pole results simd wire)
+		$(addprefix tests/,codec fusion planner pole results simd studies wire)
 
 # Needs idle cores, since a late result fails it.
 newest-python-tests: newest-python-kernels

@@ -29,6 +29,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Token values from measured effects](measured-token-values.md)
 - [Alarms: an expected-value rule, and the limits of the sensors](alarms.md)
 - [One model of existence and class](existence-model.md)
+- [Second boxes, handover, and the detections that poles withheld](learned-second-boxes.md)
 - [Bounded corrections and proposals](bounded-calibration.md)
 - [Which part of an intersection nobody observed](unobserved-area.md)
 - [What a detector has to send](detector-input.md)
@@ -59,6 +60,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Pacing the history copy](history-copy.md)
 - [Load shedding](load-shedding.md)
 - [Cheaper plans for a busy server](economy-plans.md)
+- [One load controller, and slow nodes](load-controller.md)
 - [Placement, and changing a running site](site-changes.md)
 - [One content for each revision](configuration-consensus.md)
 - [Copying history outside the frame workers](history-process.md)
@@ -96,6 +98,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Figures of release 0.1.0](release-0.1-figures.md)
 - [Compilation time](compilation-time.md)
 - [A load generator for capacity tests](batched-load-generator.md)
+- [Where a frame's CPU time goes, and what could halve it](frame-path-budget.md)
+- [Fewer uploads and tokens save almost no CPU time](less-work-per-result.md)
 
 ## Verification
 
@@ -121,6 +125,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [One map, stored by sector and by hash](map.md)
 - [Priority requests that survive a failover](bus-priority.md)
 - [A controller's event log from polls](signal-log.md)
+- [A closed loop in virtual time](corridor.md)
 - [The archive: exactly once without a lock, and a month in seconds](archive.md)
 - [Counting and judging conflicts afterwards](counts-and-conflicts.md)
 - [Dashboard](dashboard.md)
