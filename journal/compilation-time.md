@@ -54,6 +54,7 @@ All kernels of a run take 280 CPU-seconds, half of them fusion's, so the two cor
 nothing there. The profile is flat: lowering 51 s, module passes 44, type inference 39, code generation 36, function passes 25, and
 printing IR 17. I guessed that functions are often compiled again for literal arguments, but such repeats take 16 s. No kernel takes over 6 s by itself.
 Only less compiled code, or a shorter installation, can reach the aim. `make run` therefore installs without byte-compiling, since it imports few of the modules.
+That gained little: with two more dependencies and more kernels, a fresh clone on a busy machine again took 4 min 15 s, of which 52 s were the installation and 168 s the compilation.
 
 ## Restarts
 
