@@ -113,3 +113,14 @@ points to that row and those after it.
 
 Measure any of it on a worker near capacity and with a node down too. There the third replica's work and the per-worker threads vanish,
 and the per-frame costs of the other two remain.
+
+## Where it stands
+
+| Run, on a busy Xeon VM | Result |
+|---|---|
+| `bolinas`, alternating with 0.3.0, from the nodes' own CPU times | 0.60, 0.61 and 0.58 ms per result, against 0.58, 0.56 and 0.55 |
+| 1,000 intersections on ten nodes, batched generator | Valid, nothing late or shed, 0.67 ms per result |
+| Field world on three single cores, a node killed, one run each | 300: nothing late, 25 `overload` abstains. 450: 175 late, 8.5% shed. |
+| The same with 60% of one node's CPU time taken | 300: nothing late, 25 abstains. 200: nothing late, and 300, 0 and 0 abstains. |
+
+We did not record when those abstains came. At 200, 0.3.0 had 351 in one run, all in its first 2.3 s, and none in an invalid one.
