@@ -35,3 +35,18 @@ A volume of 0.1.0 has no proofs, so its last 11 frames were not imported. `impor
 - Two tests had assumed that node 1 is the usual voter, which the first frame decides at random. They now accept either node.
 - `test_survivor_that_loses_a_third_of_its_cpu_time_makes_nothing_late` then failed, until [the new load controller](load-controller.md). Its workers are too busy to hold votes, but its warm-up differs. Of 12 neighbouring kill times, 6 were late before and 9 afterwards. The expected failure `saturated_servers` passed by the same chance.
 - The changed timing also changes what the regression seeds play. They still pass, but we did not check that each still reaches its case.
+
+## Failures on further seeds
+
+With this change, 2,000 schedules of each kind passed from seed 121000000. After the [load controller](load-controller.md), 5 of 6,000 failed from seed 131000000, so that
+first pass was partly luck: four of the five also fail without the controller. None changes an outcome. They are expected failures, and no fix has been tried.
+
+| Schedule | Faults | Violation | Before this change |
+|---|---|---|---|
+| Register 131000062 | All nodes crash during a site change, and all three members' disks are empty or stale | A result reads as lost, although a vote of a node that did not propose it remains | Fails |
+| Register 131000655 | One disk is empty and another stale, beside isolations | The same | Passes |
+| Accident 131000159 | All three nodes revert to snapshots in turn | The same. The remaining vote is from a recovery round, and its node's promise had a reduced weight. | Passes |
+| Compound 131000003 | Two nodes start with unmounted volumes while the third is isolated | An `outage` that was delivered in the last 50 ms is decided as lost while its other voter is unmounted, and stays lost after that volume returns | Passes |
+| Register 131000052 | Two site changes, a partition and a corrupt disk | Two plans for one frame have different revisions | Passes |
+
+A pass before the change shows no regression by itself, because the timing of each schedule differs and the checkers were looser.
