@@ -112,7 +112,7 @@ In three of nine such seeds, the pole still became inconsistent after about 45 s
 of its sightings outside them would help. A trace spoke against that, so it was not built. A view is the furthest sighting in each of 32 bearings, and only grows. It soon covers the opposite lane, so that share
 falls for good: from 100% in the first 10 s to 14% after 40 s (seed 1). The pole's own view covers the others' lanes in the same way, so their road users counted as its misses.
 
-A pole that has never agreed, has not moved and tracks its road users now misses an object only on its own paths: within 2 m of a point in its sighting log, and in that point's direction if the object moves.
+In `experiments/misses_on_own_paths.patch`, a pole that has never agreed, has not moved and tracks its road users misses an object only on its own paths: within 2 m of a point in its sighting log, and in that point's direction if the object moves.
 It tracks them if a quarter of the logged points have a direction. That share is about 0.8 for traffic and 0.03 for noise. The log existed already, so no record changed.
 
 | Pole 1, from the start | Before | Own paths |
@@ -123,6 +123,9 @@ It tracks them if a quarter of the logged points have a direction. That share is
 | Mirrored, or with halved ranges, seeds 1 to 8 | All 16 excluded, in 5 to 42.5 s | The same times |
 | Random positions (σ = 20 m), 60 s, seeds 1 to 8 | None excluded | None excluded |
 | Other traffic in the same lanes, 60 s, seeds 1 to 8 | None excluded | None excluded |
+
+**The patch is not shipped.** With it, a pole that sends another intersection's view was not excluded within 10 s, which a test in `tests/sector/test_calibration_handover.py` requires.
+Trusting such a pole is worse than excluding a correct one, because results name an excluded pole.
 
 A variant that also waited for two failed searches gave the same results in 60 s. It was dropped, because a new owner restores the views but not the count of searches.
 

@@ -90,10 +90,11 @@ Another model, which also wrote none of the fixes, judged the rows that had stay
 | Open, with a failed attempt | `misses_and_clutter`, `always_mislabels` | [Attempts](learned-second-boxes.md#other-open-issues). The car that is listed again on site 71002 is a new failure, and has none. |
 | Open, with a fix that was not shipped | `decoded_variances` | [A corrected copy](learned-second-boxes.md#other-open-issues) passes, but changes the hash of a released bundle. |
 | Open, with only an attempt from before 0.3.0 | `adjacent_pedestrians` | [That attempt](bug-delayed-camera-pedestrian-withheld.md) needed each camera's field of view, which sensors can now declare. Nobody has tried it since. |
-| Fixed after the review | `masked_detectors` | [Cause and fix](jumps-and-survey-status.md#opposite-approaches), which also found `noise_from_the_start`. |
-| Open, with no attempt | `late_pole_beside`, `large_survey_error`, `each_image_twice` | The review added their tests. The first two passed in 0.3.0. |
+| Open, with a failed attempt | `masked_detectors` | [Cause and attempt](jumps-and-survey-status.md#opposite-approaches), which also found `noise_from_the_start`. |
+| Open, with no attempt | `late_pole_beside`, `large_survey_error` | The review added their tests. Both passed in 0.3.0. |
+| Fixed after the review | `each_image_twice` | Its test moved to `tests/camera/test_image_checks.py`. |
 
-No further row is forced by a sensor, since none has a bound or a reference filter. Most open rows give complete results that are wrong. With `each_image_twice`, results name the pole.
+No further row is forced by a sensor, since none has a bound or a reference filter. Most open rows give complete results that are wrong. With `masked_detectors`, results name the pole.
 
 ### What it found
 

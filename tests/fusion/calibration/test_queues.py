@@ -54,9 +54,3 @@ def test_adjacent_queues_with_independent_arrivals_keep_their_survey(seed):
 def test_opposite_approaches_of_masked_detectors_cause_no_proposal():
     """Two queues that start at one green match after a turn of 180 degrees."""
     assert_no_faults(MaskedSite(0), 20)
-
-
-@pytest.mark.parametrize("seed", [1, 4, 7])
-def test_road_users_outside_the_mask_of_its_detector_exclude_no_pole(seed):
-    """After about 40 s, the views of the other poles cover all lanes of pole 1."""
-    assert_no_faults(MaskedSite(seed), 60)

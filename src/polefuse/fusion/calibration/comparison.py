@@ -59,7 +59,7 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         usable_mask |= is_usable << member
         if not monitor.is_faulty:
             _expire_movement(group, member, elapsed_s)
-    check_members(scene, group, state.sector[0], monitors, state.logs, fused_mask, elapsed_s)
+    check_members(scene, group, state.sector[0], monitors, fused_mask, elapsed_s)
     interval = frame - group.updated_frame
     is_converged = estimate.update_count >= _CONVERGED_UPDATE_COUNT
     period = _CONVERGED_PERIOD_FRAMES if is_converged else _REFINEMENT_PERIOD_FRAMES

@@ -3,7 +3,6 @@
 The absence of agreement proves nothing, since the road may be empty or the budget small. A pole is
 inconsistent only if its uploads keep lacking objects that two other poles agree on,
 in many directions in which it should see them, and no pole agrees with most of its own.
-A pole that tracks road users but has never agreed should see objects only on the paths of those.
 """
 
 import cmath
@@ -12,8 +11,7 @@ from typing import Final
 from polefuse.fusion.calibration.agreement import EVEN_RATIO, get_pair
 from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibility, is_in_view
 from polefuse.fusion.calibration.matching import get_category, get_origin, get_position
-from polefuse.fusion.calibration.sighting_log import has_tracks, is_on_path
-from polefuse.fusion.calibration.state import HEADING, LOG_LENGTH, MOVED_EVIDENCE
+from polefuse.fusion.calibration.state import HEADING, MOVED_EVIDENCE
 from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
@@ -62,14 +60,13 @@ def _count_misses(
     group: Record,
     sector: Record,
     monitor: Record,
-    points: RecordArray,
     member: int,
     trusted_mask: int,
     elapsed_s: float,
 ) -> tuple[float, float]:
     """Count the objects of two other poles that member lacks, for a time of elapsed_s.
 
-    points is the member's sighting log. Return the numbers that it has and lacks.
+    Return the numbers that it has and lacks.
     """
     origin_m = get_origin(group, group.estimate.errors, member)
     rotation = cmath.rect(1.0, -group.estimate.errors[member, HEADING])
@@ -84,13 +81,9 @@ def _count_misses(
     # Such a pole may watch another street, or is one of several that are wrong or right together.
     is_exempt = separate_count > _MIN_SEPARATE_SHARE * row_count
     verified_mask = _find_verified_members(group, member)
-    is_unrelated = not verified_mask and group.movement_log_odds[member] <= MOVED_EVIDENCE
-    is_exempt &= is_unrelated
+    is_exempt &= not verified_mask and group.movement_log_odds[member] <= MOVED_EVIDENCE
     is_exempt &= not (monitor.is_inconsistent and contradicted_count > separate_count)
     is_exempt |= 2 * matched_count > row_count
-    # A detector may be masked to some lanes, which views by bearing and range cannot resolve.
-    may_be_masked = is_unrelated and not (is_exempt or monitor.is_inconsistent)
-    may_be_masked = may_be_masked and has_tracks(points)
     for row in range(scene.starts[group.member_count]):
         offset_m = (get_position(scene, row) - origin_m) * rotation
         witnesses = scene.witness_masks[row] & witness_mask
@@ -128,9 +121,6 @@ def _count_misses(
             surprise *= (is_in_range or is_contradicted) and not is_exempt
             # A pole that shares road users with some poles may be masked against the others.
             surprise *= not verified_mask or verified_mask & (witnesses | own_bit) != 0
-            if may_be_masked and surprise > 0:
-                velocity_m_s = complex(scene.vx_m_s[row], scene.vy_m_s[row]) * rotation
-                surprise *= is_on_path(points, offset_m, velocity_m_s, scene.velocity_m2_s2[row])
             evidence = monitor.miss_evidence[index] + _MISS_RATE * elapsed_s * surprise
             monitor.miss_evidence[index] = min(evidence, 1.0)
         add_miss(monitor, index, 10 * elapsed_s * (1 - match) * (trusted_mask >> member & 1))
@@ -161,7 +151,6 @@ def check_members(
     group: Record,
     sector: Record,
     monitors: RecordArray,
-    logs: RecordArray,
     trusted_mask: int,
     elapsed_s: float,
 ) -> None:
@@ -177,9 +166,8 @@ def check_members(
         matched_row_count = _classify_rows(scene, member)[0]
         # A partial upload lacks objects by design. It counts as far as its own tokens are wrong.
         exposure = 1.0 if monitor.is_complete else (row_count - matched_row_count) / full_count
-        points = logs[group.pole_rows[member], : min(monitor.log_count, LOG_LENGTH)]
         match_count, miss_count = _count_misses(
-            scene, group, sector, monitor, points, member, trusted_mask, exposure * elapsed_s
+            scene, group, sector, monitor, member, trusted_mask, exposure * elapsed_s
         )
         match_count = match_count if monitor.is_complete else matched_row_count
         _update_consistency(monitor, match_count, miss_count, elapsed_s)
