@@ -173,3 +173,18 @@ Its own changes are in the last section, and its verdicts in the [second review]
 | Results beside a wrong survey, from 10 s | From 5 s, or 7 s for a shift of 30 m. The 3 s of 0.3.0 are an expected failure. |
 | A latency among pedestrians, 120 s | Unchanged. The 30 s of 0.3.0 were an expected failure already. |
 | The audit called every gap in a replay a violation | It accepts one whose frames are all undelivered and within a fault of several nodes, as the contract does. |
+
+## Moved and renamed files
+
+The sections above name some files only in part. This table comes from comparing the names of the test functions with those of 0.3.0, and not their assertions.
+The reviewers' verdicts on the assertions are in [the review](review-of-wrong-answers.md#changed-tests). Paths are under `tests/`.
+
+| File of 0.3.0 | Now |
+|---|---|
+| `fusion/test_NAME.py` for `invented_corrections`, `occluded_poles`, `parallel_streets`, `partial_uploads`, `queues`, `second_faults`, `sensor_failures`, `shared_road_users`, `surveyed_street` and `surveys_beside_pedestrians` | `fusion/calibration/test_NAME.py`. Tests of large corrections are renamed, mostly from "corrected" to "reconciled". `test_wrong_survey_on_one_street_is_reconciled` became the rate in `test_ambiguous_streets.py`. |
+| `known_issues/test_parallel_street_poles.py` | Seeds 194, 198, 208 and 215 are cases of `test_wrong_survey_neither_turns_nor_excludes_a_pole_of_a_parallel_street`. The crosswalk test keeps its name. |
+| `known_issues/test_turned_poles.py` | The case of 4° in `fusion/calibration/test_sudden_turns.py` |
+| `known_issues/test_restart_during_radio_outage.py` | `test_proposal_survives_a_restart_during_a_radio_outage` |
+| `known_issues/test_radar_labels.py` | `fusion/test_radar_labels.py`, with the test of label bursts renamed |
+| `known_issues/test_NAME.py` for `adjacent_detections`, `adjacent_queues`, `deleted_cache` and `hard_starts` | Each test keeps its name in another file. That of hard starts is still an expected failure. |
+| `replication/test_founding.py` | `replication/test_bootstrap.py`, with "founded" renamed to "bootstrapped" |
