@@ -12,6 +12,7 @@ FAIL_SAFE_NS = SECOND_NS
 MIN_BACKUP_TIME_NS = SECOND_NS
 CLIENT_TIMEOUT_NS = 350 * MILLISECOND_NS
 REACTION_NS = 250 * MILLISECOND_NS
+MAX_CALL_AGE_FRAMES = 5
 MIN_SCORE = 0.3
 # These describe the detectors of audit.adapters.ZONES.
 FAIL_SAFE_BIT, OCCUPANCY_BIT = 1, 2
@@ -106,20 +107,32 @@ def list_allowed_calls(body: dict) -> set[bool]:
     return allowed_calls
 
 
+def list_current_results(history: History, intersection: int, time_ns: int) -> list[dict]:
+    """Return the results of the last 0.5 s, and back to the last complete one by time_ns."""
+    results, is_received = [], False
+    for age in range((FAIL_SAFE_NS + REACTION_NS) // FRAME_NS + 1):
+        if is_received and age > MAX_CALL_AGE_FRAMES:
+            break
+        key = (intersection, time_ns // FRAME_NS - age)
+        if key in history.first_digest and (body := history.parse_body(key))["status"] == "result":
+            results.append(body)
+            if not body["is_incomplete"]:  # An incomplete result may not end a call.
+                is_received |= history.first_receipt_ns.get(key, math.inf) <= time_ns
+    return results
+
+
 def check_detector_calls(history: History) -> Iterator[Violation]:
-    """Outside the fail-safe, each write agrees with one of the results of the last 0.5 s."""
+    """Outside the fail-safe, each write agrees with a current result. Abstains change no call."""
     for (kind, intersection), events in history.adapter_events.items():
         for time_ns, bits in events if kind == "ntcip" else ():
-            keys = [(intersection, time_ns // FRAME_NS - age) for age in range(6)]
-            bodies = [history.parse_body(key) for key in keys if key in history.first_digest]
-            results = [body for body in bodies if body["status"] == "result"]
+            results = list_current_results(history, intersection, time_ns)
             allowed_calls = set().union(*map(list_allowed_calls, results))
             if (
                 results
                 and not bits & FAIL_SAFE_BIT
                 and bool(bits & OCCUPANCY_BIT) not in allowed_calls
             ):
-                detail = f"{history.describe_key(*keys[0])}: bits = {bits}"
+                detail = f"{history.describe_key(intersection, time_ns // FRAME_NS)}: bits = {bits}"
                 yield Violation("ntcip wrong call", detail)
 
 

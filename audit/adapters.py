@@ -12,7 +12,9 @@ import msgspec
 
 HOST = "127.0.0.1"
 # Detector 1 is inside a block, so only the fail-safe calls it. Detector 2 is at the centre.
-ZONES = """zones = [
+# No traffic ever shows that detector 1 is in view, so its coverage must not make it call.
+ZONES = """no_activity_s = 86400
+zones = [
     {kind = "vehicle", detector = 1, polygon_m = [[27, 27], [28, 27], [28, 28]]},
     {kind = "vehicle", detector = 2, polygon_m = [[0, -4], [4, -4], [4, 4], [0, 4]]},
 ]"""

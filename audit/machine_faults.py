@@ -42,7 +42,7 @@ MAX_FAULT_LAG_S = 1
 
 
 class Fault(NamedTuple):
-    """One row of a fault list: see docs/internals/testing.md."""
+    """One row of a fault list: see the docstring of audit."""
 
     at_s: float
     duration_s: float

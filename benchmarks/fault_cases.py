@@ -1,4 +1,26 @@
-"""The cases of the fault matrix. Each is a list of scenario events and what must hold for it."""
+"""The cases of the fault matrix. Each is a list of scenario events and what must hold for it.
+
+By default a case has 200 intersections and runs in virtual time. Each single fault hits a primary
+at 20 instants of the frame, once after a minute without faults. `--clock real` uses real processes,
+and needs idle cores for both the nodes and the load generator.
+
+Group:
+- `single`. Cases: A kill; a restart after 50 ms, 300 ms and 2 s with each of five disk states;
+  pauses of 30 ms to 5 s; nine partitions; disk stalls of 50 ms to 5 s; a full disk; clock offsets
+  of ±50 ms to ±3 s; links that add 45 or 110 ms, or lose 30 or 60% of the packets. No result is
+  late. A sector has at most 4 blank frames per fault, or 6 if the node loses only its poles.
+- `rebuild`. Cases: A node restarts empty, and later the other two are killed in turn. That node
+  alone rereads all earlier results.
+- `multiple`. Cases: 13 combinations of two or three nodes that fail for 2 s. Results resume within
+  3 s. They may be late meanwhile.
+- `client`. Cases: Poles reboot, are cut off or have wrong clocks. Subscribers stall. No result is
+  late, and no frame is blank.
+- `site`. Cases: Nodes are added, drained and replaced, intersections are added, and the budget is
+  lowered. No result is late, and no frame is blank, or at most 4 with a killed node.
+
+A frame is blank if more than half of a sector's intersections have no usable result. The count
+includes frames that the radio alone blanks before the next fault.
+"""
 
 from collections.abc import Iterator
 from typing import Any, NamedTuple

@@ -1,117 +1,123 @@
-"""Counts one sector's packets and bytes per frame by kind, in virtual time.
+"""Counts the packets that the servers send and receive per result, in a real run with TLS.
 
-The primary is healthy, then dead, then returning. A message between replicas counts as the TCP
-segments that it fills at an MTU of 1,500, without acknowledgements. Subscribers are not counted.
+python -m benchmarks.packets [--mtu BYTES] [--revision REVISION] [--set KEY=VALUE]...
+
+The run has a network namespace of its own, whose loopback device carries single packets of at most
+the MTU. A packet between two servers counts twice. This needs root, unshare and ip.
 """
 
 import argparse
-import contextlib
-import math
+import json
+import os
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+import time
 from collections import Counter
-from unittest import mock
+from pathlib import Path
 
+import psutil
+
+from benchmarks.loopback_tls import build_environment
+from benchmarks.server_cpu import SETTINGS, SETTLING_S, locate_source, start_run
 from polefuse.constants import FRAMES_PER_SECOND, IP_UDP_HEADER_BYTES
-from polefuse.evaluation.records import RecordBuffer
-from polefuse.planner.modes import PlanMode
-from polefuse.replication.messages import decode_message
-from polefuse.sector import proposer
-from polefuse.sector.coverage.handover import MAP_PREFIX
-from polefuse.sector.datagram_batch import iterate_entries
-from polefuse.sector.pole_calibration import SNAPSHOT_PREFIX
-from polefuse.sector.replica import _RELAY_PREFIX, SectorReplica
-from polefuse.simulation.faults import NodeFaults
-from polefuse.simulation.preparation import prepare_scenario
-from polefuse.simulation.progress import ProgressDisplay
-from polefuse.simulation.scenario_file import load_scenario
-from polefuse.simulation.virtual.contexts import build_virtual_contexts
-from polefuse.simulation.virtual.sector_simulation import SectorSimulation
-from polefuse.simulation.world.sector_world import SectorWorld
+from polefuse.server.transport.blocks import PACKET_HEADER
+from polefuse.wire.crypto import FULL_TAG_BYTES
 from polefuse.wire.downlink import GRANT_TYPE
-from polefuse.wire.hello import parse_hello
 
-SEGMENT_BYTES = 1448
-TLS_AND_FRAMING_BYTES = 30
-# Whether the primary is dead, the seconds before counting starts, and the seconds counted.
-PHASES = {"healthy": (False, 0, 5), "dead": (True, 2, 5), "returning": (False, 0, 2)}
+SAMPLE_S = 12  # a whole period of the snapshots for standbys
+IPV4_TYPE = 0x0800
+SO_RCVBUFFORCE = 33
+IP_HEADER_BYTES, TCP_DATA_OFFSET_INDEX = 20, 32
+UPLOAD_TYPE_BIT = 0x80
+# The total length, the protocol, and the two ports of a packet without IP options.
+HEADERS = struct.Struct("!2xH5xB10xHH")
 
 
-@contextlib.contextmanager
-def count_traffic():
-    """Yield the packets and the bytes of all replicas, by kind."""
+def list_server_ports(cluster: dict) -> set[tuple[int, int]]:
+    """Return the protocol and the local port of each socket of the cluster's nodes."""
+    protocols = {socket.SOCK_STREAM: socket.IPPROTO_TCP, socket.SOCK_DGRAM: socket.IPPROTO_UDP}
+    supervisors = [psutil.Process(node["pid"]) for node in cluster["nodes"]]
+    workers = [worker for process in supervisors for worker in process.children()]
+    connections = [item for worker in workers for item in worker.net_connections()]
+    return {(protocols[item.type], item.laddr.port) for item in connections}
+
+
+def classify_packet(packet: bytes, is_sent: bool, is_received: bool) -> str:
+    """Return the kind of an IP packet that a server sends, receives, or both."""
+    size, protocol, *_ = HEADERS.unpack_from(packet)
+    if protocol == socket.IPPROTO_TCP:
+        is_empty = size == IP_HEADER_BYTES + 4 * (packet[TCP_DATA_OFFSET_INDEX] >> 4)
+        ends = "Between servers, TCP" if is_sent and is_received else "Subscribers"
+        return f"{ends}: {'acknowledgements' if is_empty else 'data'}"
+    if is_sent and is_received:
+        *_, content_bytes, index = PACKET_HEADER.unpack_from(packet, IP_UDP_HEADER_BYTES)
+        shard_bytes = size - IP_UDP_HEADER_BYTES - PACKET_HEADER.size
+        is_parity = index * shard_bytes >= content_bytes + FULL_TAG_BYTES
+        return f"Between servers: {'parity' if is_parity else 'data'}"
+    first_byte = packet[IP_UDP_HEADER_BYTES]
+    if is_sent:
+        return f"To poles: {'grants' if first_byte == GRANT_TYPE else 'hello replies'}"
+    return f"From poles: {'uploads' if first_byte & UPLOAD_TYPE_BIT else 'hellos'}"
+
+
+def count_packets(server_ports: set[tuple[int, int]]) -> tuple[Counter, Counter]:
+    """Return the packets and the bytes of SAMPLE_S, by kind."""
     packet_counts, byte_counts = Counter(), Counter()
-    receive_message = SectorReplica.receive_message
-    receive_datagrams, take_datagrams = (
-        SectorReplica.receive_datagrams,
-        SectorReplica.take_datagrams,
-    )
-
-    def count_datagram(kind, datagram):
-        packet_counts[kind] += 1
-        byte_counts[kind] += len(datagram) + IP_UDP_HEADER_BYTES
-
-    def count_message(replica, now, node, payload):
-        is_relay = payload.startswith(_RELAY_PREFIX)
-        kind = "peer " + ("relay" if is_relay else type(decode_message(payload)).__name__)
-        if payload.startswith((MAP_PREFIX, SNAPSHOT_PREFIX)):
-            kind = "peer snapshot"
-        packet_counts[kind] += math.ceil((len(payload) + TLS_AND_FRAMING_BYTES) / SEGMENT_BYTES)
-        byte_counts[kind] += len(payload)
-        receive_message(replica, now, node, payload)
-
-    def count_uplink(replica, datagrams):
-        for datagram, _, _ in iterate_entries(datagrams):
-            count_datagram("hello" if parse_hello(datagram) else "upload", datagram)
-        receive_datagrams(replica, datagrams)
-
-    def count_downlink(replica):
-        datagrams = take_datagrams(replica)
-        for datagram, _, _ in iterate_entries(datagrams):
-            count_datagram("grant" if datagram[0] == GRANT_TYPE else "hello reply", datagram)
-        return datagrams
-
-    with mock.patch.multiple(
-        SectorReplica,
-        receive_message=count_message,
-        receive_datagrams=count_uplink,
-        take_datagrams=count_downlink,
-    ):
-        yield packet_counts, byte_counts
+    with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(IPV4_TYPE)) as capture:
+        capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
+        end_s = time.monotonic() + SAMPLE_S
+        while time.monotonic() < end_s:
+            packet = capture.recv(IP_UDP_HEADER_BYTES + PACKET_HEADER.size)
+            if len(packet) < HEADERS.size:  # a fragment of the load generator's own traffic
+                continue
+            size, protocol, *ports = HEADERS.unpack_from(packet)
+            is_sent, is_received = ((protocol, port) in server_ports for port in ports)
+            if end_count := is_sent + is_received:
+                kind = classify_packet(packet, is_sent, is_received)
+                packet_counts[kind] += end_count
+                byte_counts[kind] += size * end_count
+    return packet_counts, byte_counts
 
 
-def print_phases(scenario):
-    bundle = prepare_scenario(scenario, ProgressDisplay(is_quiet=True))
-    context = build_virtual_contexts(scenario, bundle)[0]
-    simulation = SectorSimulation(context, SectorWorld(scenario, 0), RecordBuffer())
-    frame = context.recorded_frames[0]
-    simulation.run_until(context.layout.get_capture_ns(frame))
-    primary = simulation.rank_replicas()[0]
-    for name, (is_killed, delay_s, duration_s) in PHASES.items():
-        simulation.set_faults(primary, NodeFaults(is_killed=is_killed))
-        frame += delay_s * FRAMES_PER_SECOND
-        simulation.run_until(context.layout.get_capture_ns(frame))
-        frame += (frame_count := duration_s * FRAMES_PER_SECOND)
-        with count_traffic() as (packet_counts, byte_counts):
-            simulation.run_until(context.layout.get_capture_ns(frame))
-        print(f"{name:22}{'packets':>8}{'kB':>8}")
-        for kind, count in sorted(packet_counts.items()):
-            print(
-                f"  {kind:20}{count / frame_count:8.1f}{byte_counts[kind] / frame_count / 1e3:8.1f}"
-            )
-        peer_count = sum(count for kind, count in packet_counts.items() if kind.startswith("peer"))
-        total = (packet_counts.total() + peer_count) / frame_count
-        print(f"  {'sent or received':20}{total:8.1f}")
-
-
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "--mode", choices=[mode.name.lower() for mode in PlanMode], default="normal"
-    )
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--mtu", type=int, default=1500)
+    parser.add_argument("--settling-s", type=float, default=SETTLING_S, help="before the count")
+    parser.add_argument("--revision", help="instead of the working tree")
+    parser.add_argument("--set", action="append", default=[], dest="settings")
+    parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    with mock.patch.object(proposer, "choose_plan_mode", lambda *_: PlanMode[options.mode.upper()]):
-        print_phases(load_scenario(None, ["site.intersections=25", "duration_s=15", *options.set]))
+    if not options.in_namespace:
+        command = [sys.executable, "-m", __spec__.name, "--in-namespace", *sys.argv[1:]]
+        os.execvp("unshare", ["unshare", "--net", *command])
+    subprocess.run(f"ip link set lo up mtu {options.mtu} gso_max_segs 1".split(), check=True)
+    with tempfile.TemporaryDirectory() as name:
+        directory, output = Path(name), Path(name, "run")
+        source = options.revision and locate_source(options.revision, directory)
+        duration_s = options.settling_s + SAMPLE_S + 2
+        has_batched = not source or (source / "polefuse/simulation/batched").is_dir()
+        settings = [*SETTINGS, *["generator=batched"] * has_batched, f"duration_s={duration_s}"]
+        settings += options.settings
+        with start_run(build_environment(directory, source), settings, "--output", output) as run:
+            while not (output / "cluster.json").exists():
+                if run.poll() is not None:
+                    return run.returncode
+                time.sleep(0.1)
+            time.sleep(options.settling_s)
+            cluster = json.loads((output / "cluster.json").read_text())
+            packet_counts, byte_counts = count_packets(list_server_ports(cluster))
+        report = json.loads((output / "report.json").read_text())
+    result_count = SAMPLE_S * FRAMES_PER_SECOND * report["intersection_count"]
+    packet_counts["Total"], byte_counts["Total"] = packet_counts.total(), byte_counts.total()
+    print("| Per result | Packets | Bytes |\n|---|--:|--:|")
+    for kind, count in sorted(packet_counts.items()):
+        print(f"| {kind} | {count / result_count:.2f} | {byte_counts[kind] / result_count:.0f} |")
+    print(f"Exit status of the run: {run.returncode}")
+    return run.returncode
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

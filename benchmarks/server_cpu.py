@@ -5,7 +5,8 @@ python -m benchmarks.server_cpu BASELINE... [--repeats N] [--set KEY=VALUE]...
 A baseline is a Git revision, or a directory that contains the polefuse package. Successive runs
 differ by up to 30% on a shared host, so each round plays all versions at the same time, on the
 same cores. Allow two cores for each. The exit status is 1 if the working tree takes over 5% more
-than the first baseline in the median round, and 3 if a run fails.
+than the first baseline in the median round, and 3 if a run fails. All versions share one stream
+per sector and replica, unless --set subscribers.connections=per_intersection is given.
 """
 
 import argparse
@@ -25,10 +26,16 @@ from benchmarks.loopback_tls import build_environment
 from polefuse.constants import FRAMES_PER_SECOND
 
 REPOSITORY = Path(__file__).parents[1]
+PYTHON_VARIABLE = "BENCHMARK_PYTHON"
 MAX_RATIO = 1.05  # half of the regression that it must show
 # The sample starts this long after the last cluster serves, and the first ends this much later.
 SETTLING_S, MARGIN_S = 4, 4
-SETTINGS = ("site.intersections=100", "cluster.workers_per_node=1")
+# Older revisions have another default for the streams.
+SETTINGS = (
+    "site.intersections=100",
+    "cluster.workers_per_node=1",
+    "subscribers.connections=per_sector",
+)
 
 
 def locate_source(baseline: str, directory: Path) -> Path:
@@ -41,7 +48,8 @@ def locate_source(baseline: str, directory: Path) -> Path:
 
 
 def start_run(environment: dict, settings: list[str], *options: object) -> subprocess.Popen:
-    command = [sys.executable, "-m", "polefuse", "run", "bolinas", *map(str, options)]
+    python = environment.get(PYTHON_VARIABLE, sys.executable)
+    command = [python, "-m", "polefuse", "run", "bolinas", *map(str, options)]
     command += [f"--set={setting}" for setting in settings]
     output = subprocess.DEVNULL
     return subprocess.Popen(command, env=environment, stdout=output, stderr=output)
@@ -92,6 +100,7 @@ def main() -> int:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--sample-s", type=float, default=15)
     parser.add_argument("--set", action="append", default=[], dest="settings")
+    parser.add_argument("--python", default=sys.executable, help="for the working tree")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         names, environments = [*options.baselines, str(REPOSITORY / "src")], []
@@ -101,6 +110,7 @@ def main() -> int:
             source = locate_source(name, directory)
             has_batched &= (source / "polefuse/simulation/batched").is_dir()
             environments.append(build_environment(directory, source))
+        environments[-1][PYTHON_VARIABLE] = options.python
         duration_s = SETTLING_S + options.sample_s + MARGIN_S
         settings = [*SETTINGS, *["generator=batched"] * has_batched, *options.settings]
         # This compiles the kernels, which would delay the start of one version.

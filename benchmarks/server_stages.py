@@ -9,6 +9,7 @@ wake-ups: the voluntary context switches of the event loop's thread, and of the 
 
 import functools
 import gc
+import inspect
 import json
 import os
 import pkgutil
@@ -24,11 +25,11 @@ from pathlib import Path
 import psutil
 
 from benchmarks.loopback_tls import build_environment
+from polefuse.constants import FRAMES_PER_SECOND
 
-DURATION_S = 10
+DURATION_S = 25
 WARM_UP_S = 4
-RESULTS_PER_FRAME = 25
-REPLICA_COUNT = 3
+RESULTS_PER_FRAME = 25  # the unit of the table, whatever the size of a shard
 LOOP_STAGE = "event loop, HTTP"
 THREAD_STAGE = "disk threads"
 STAGES = {
@@ -54,7 +55,7 @@ STAGES = {
             "read_outcomes",
         )
     ],
-    "apply decision": ["sector.replica:SectorReplica._apply_decision"],
+    "apply decision": ["sector.decisions:DecisionFollower.apply_decision"],
     "seal grants": ["sector.downlink:Downlink.queue_grants"],
     "send datagrams": ["server.network.pole_socket:PoleSocket.send_batch"],
     "send to peers": ["server.network.peer_links:PeerLinks.flush_messages"],
@@ -102,14 +103,29 @@ def install_timers(directory):
         def call_timed(*arguments, **keywords):
             child_times_ns.append(0)
             start_ns = time.thread_time_ns()
-            result = function(*arguments, **keywords)
-            elapsed_ns = time.thread_time_ns() - start_ns
-            totals[stage] += elapsed_ns - child_times_ns.pop()
-            totals[calls_key] += 1
-            child_times_ns[-1] += elapsed_ns
-            return result
+            try:
+                return function(*arguments, **keywords)
+            finally:
+                elapsed_ns = time.thread_time_ns() - start_ns
+                totals[stage] += elapsed_ns - child_times_ns.pop()
+                totals[calls_key] += 1
+                child_times_ns[-1] += elapsed_ns
 
         return call_timed
+
+    def wrap_generator(stage, function):
+        """Time each step, since other work runs between them."""
+        resume = wrap_function(stage, next)
+
+        def iterate_timed(*arguments, **keywords):
+            steps = function(*arguments, **keywords)
+            try:
+                while True:
+                    yield resume(steps)
+            except StopIteration as stop:
+                return stop.value
+
+        return iterate_timed
 
     def time_collection(phase, _):
         signed_ns = time.thread_time_ns() * (1 if phase == "stop" else -1)
@@ -120,7 +136,9 @@ def install_timers(directory):
     for stage, targets in STAGES.items():
         for target in targets:
             if found := resolve_target(target):
-                setattr(*found, wrap_function(stage, getattr(*found)))
+                function = getattr(*found)
+                wrap = wrap_generator if inspect.isgeneratorfunction(function) else wrap_function
+                setattr(*found, wrap(stage, function))
     loop_clock = time.pthread_getcpuclockid(threading.get_ident())
 
     def write_samples():
@@ -167,8 +185,8 @@ def measure_stages(directory):
     )
     start_s = (output / "cluster.json").stat().st_mtime
     duration = [item for item in map(str, arguments) if item.startswith("duration_s=")][-1]
-    end_s = start_s + WARM_UP_S + float(duration.partition("=")[2])
-    rates = read_rates(directory, start_s + WARM_UP_S, end_s - 1)
+    end_s = start_s + float(duration.partition("=")[2])  # before the final reread
+    rates = read_rates(directory, start_s + WARM_UP_S, end_s)
     return rates, json.loads((output / "report.json").read_text())
 
 
@@ -179,9 +197,9 @@ def main():
                 print(f"{target} does not exist, so {stage!r} counts for its caller")
     with tempfile.TemporaryDirectory() as directory:
         rates, report = measure_stages(Path(directory))
-    frame_rate = rates["send events:calls"] / REPLICA_COUNT
+    frame_rate = FRAMES_PER_SECOND * report["intersection_count"] / RESULTS_PER_FRAME
     times_ms = {key: rate / frame_rate / 1e6 for key, rate in rates.items() if ":calls" not in key}
-    print(f"{'stage':32}{'ms/frame':>9}{'calls':>8}")
+    print(f"{'stage':32}{'ms per 25':>9}{'calls':>8}")
     for stage in dict.fromkeys([*STAGES, *times_ms]):
         print(f"{stage:32}{times_ms.get(stage, 0):9.2f}{rates[f'{stage}:calls'] / frame_rate:8.1f}")
     total_ms = sum(times_ms.values())

@@ -18,8 +18,8 @@ from polefuse.adapters.detectors import DetectorBank
 from polefuse.adapters.priority.buses import BusTracker
 from polefuse.adapters.signal_log.queues import QueueMeter
 from polefuse.adapters.signal_log.red_light import RedLightMonitor
+from polefuse.config.site import DEFAULT_RANGE_M
 from polefuse.evaluation.reading import open_directory
-from polefuse.maps.documents import DEFAULT_RANGE_M
 from polefuse.maps.geojson import parse_site_map
 from polefuse.maps.geometry import build_intersection_map
 from polefuse.results.rendering import render_result
@@ -52,7 +52,7 @@ def play_scenario(arguments, output_directory):
     outcomes, fuse_frame = {}, SectorPipeline.fuse_frame
 
     def record_outcome(pipeline, collection, *rest):
-        outcomes[collection.frame] = fuse_frame(pipeline, collection, *rest)
+        outcomes[collection.frame] = yield from fuse_frame(pipeline, collection, *rest)
         return outcomes[collection.frame]
 
     with contextlib.closing(run), mock.patch.object(SectorPipeline, "fuse_frame", record_outcome):

@@ -1,8 +1,9 @@
 """Print the workers' memory, descriptors and threads each minute, under reconnecting readers.
 
-    python benchmarks/soak.py MINUTES [--set KEY=VALUE]...
+    python -m benchmarks.soak MINUTES [--set KEY=VALUE]...
 
-Every 15 s, one or two nodes are paused for up to 2 s, which causes takeovers and backlogs.
+The API has TLS. Every 15 s, one or two nodes are paused for up to 2 s, which causes takeovers
+and backlogs.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ import json
 import os
 import random
 import signal
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -19,6 +21,8 @@ from pathlib import Path
 
 import aiohttp
 import psutil
+
+from benchmarks.loopback_tls import build_environment
 
 STREAM_BYTES = 1 << 20
 REREAD_INTERVAL_S = 0.02
@@ -57,7 +61,7 @@ async def pause_nodes_forever(nodes):
                 os.killpg(node["pid"], signal.SIGCONT)
 
 
-async def watch_cluster(cluster, minute_count):
+async def watch_cluster(cluster, tls_context, minute_count):
     workers = [
         child for node in cluster["nodes"] for child in psutil.Process(node["pid"]).children()
     ]
@@ -69,7 +73,7 @@ async def watch_cluster(cluster, minute_count):
     ]
     statuses = Counter()
     session = aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0),
+        connector=aiohttp.TCPConnector(limit=0, ssl=tls_context),
         headers={"Authorization": f"Bearer {cluster['api_token']}"},
         timeout=aiohttp.ClientTimeout(),
     )
@@ -95,13 +99,19 @@ async def watch_cluster(cluster, minute_count):
 
 def main():
     with tempfile.TemporaryDirectory() as directory:
-        cluster_path = Path(directory, "cluster.json")
-        command = [sys.executable, "-m", "polefuse", "up", "--output", directory, *sys.argv[2:]]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
+        output_directory = Path(directory, "run")
+        cluster_path = output_directory / "cluster.json"
+        command = [sys.executable, "-m", "polefuse", "up", "--output", output_directory]
+        environment = build_environment(Path(directory))
+        with subprocess.Popen(
+            [*command, *sys.argv[2:]], env=environment, stdout=subprocess.DEVNULL
+        ) as launcher:
             try:
                 while launcher.poll() is None and not cluster_path.exists():
                     time.sleep(0.5)
-                asyncio.run(watch_cluster(json.loads(cluster_path.read_text()), int(sys.argv[1])))
+                cluster = json.loads(cluster_path.read_text())
+                tls_context = ssl.create_default_context(cafile=output_directory / "site/ca.pem")
+                asyncio.run(watch_cluster(cluster, tls_context, int(sys.argv[1])))
             finally:
                 launcher.terminate()
 

@@ -22,9 +22,9 @@ import pyarrow.dataset as ds
 from scipy.optimize import minimize
 from scipy.special import expit
 
-from polefuse.archive.catalog import count_cores
 from polefuse.constants import SCORED_RADIUS_M
 from polefuse.evaluation.alarms import MIN_CONFLICT_FRAMES, label_events
+from polefuse.parallel import count_cores
 from polefuse.results.batches import decode_batch
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay

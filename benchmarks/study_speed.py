@@ -1,6 +1,7 @@
 """Times the archiver, and queries over a generated month.
 
     python -m benchmarks.study_speed archiver
+    python -m benchmarks.study_speed large-archiver --intersections 13500
     taskset -c 0,1 python -m benchmarks.study_speed queries --intersections 200 --output DIR
 
 archiver runs the commands against scripted replicas, which serve 200 intersections of the field
@@ -25,7 +26,7 @@ import numpy as np
 import psutil
 import pyarrow as pa
 
-from polefuse.archive.catalog import count_cores
+from polefuse.archive.compaction import sum_episodes
 from polefuse.archive.layout import (
     CONFLICT_MEASURES,
     DAY_FRAMES,
@@ -39,6 +40,7 @@ from polefuse.archive.layout import (
 )
 from polefuse.archive.store import Store
 from polefuse.archive.writer import compile_archive_kernels
+from polefuse.parallel import count_cores
 from polefuse.results.batches import decode_batch
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
@@ -48,7 +50,8 @@ from polefuse.simulation.virtual.runner import VirtualRun
 from tests.support.archive.site import TOKEN, ScriptedSite
 from tests.support.commands import wait_until
 
-SECTOR_SIZE, FIRST_DAY, DAY_COUNT = 25, 20_788, 32  # from 2026-12-01
+SHARD_SIZE = 50
+FIRST_DAY, DAY_COUNT = 20_788, 32  # from 2026-12-01
 MAX_EXPORTED_COUNT = 200
 PERIOD = ["--from=2026-12-01", "--to=2027-01-01", "--time-zone=America/New_York"]
 QUERIES = {
@@ -71,12 +74,13 @@ SHARES = (
 
 
 def record_outcomes(duration_s):
-    """Return the stored outcomes of one sector of the field world."""
-    overrides = [f"site.intersections={SECTOR_SIZE}", f"duration_s={duration_s}"]
-    scenario, progress = load_scenario("field", overrides), ProgressDisplay(is_quiet=True)
+    """Return the stored outcomes of one shard of the field world."""
+    overrides = [f"site.intersections={SHARD_SIZE}", f"duration_s={duration_s}"]
+    scenario = load_scenario("field", [*overrides, "cluster.sectors_per_shard=2"])
+    progress = ProgressDisplay(is_quiet=True)
     with contextlib.closing(VirtualRun(scenario, prepare_scenario(scenario, progress))) as run:
         run.play_scenario(progress)
-        (events,) = run.pool.map_sectors(
+        events, _ = run.pool.map_sectors(
             lambda item: read_history(item, item.context.recorded_frames)
         )
     return [packed for _, packed in events]
@@ -102,34 +106,34 @@ def measure_command(arguments, wait_for_end):
 
 
 def time_readers(stored, follow_s):
-    """Serve stored in a loop as 8 sectors. The CPU times include the commands' start."""
+    """Serve stored in a loop as 4 shards. The CPU times include the commands' start."""
     first_frame = int(time.time() // 60 - 11) * 600
-    frames, sector_count = range(first_frame, first_frame + 6000), 8
+    frames, shard_count = range(first_frame, first_frame + 6000), 4
     outcomes = list(zip(range(first_frame, first_frame + 60_000), cycle(stored)))
-    result_count = len(frames) * sector_count * SECTOR_SIZE
+    result_count = len(frames) * shard_count * SHARD_SIZE
     compile_archive_kernels()
     start_s = time.process_time()
     for start in range(0, len(frames), 600):
         decode_batch(outcomes[start : start + 600])
-    print(f"Decoding: {len(frames) * SECTOR_SIZE / (time.process_time() - start_s):,.0f} results/s")
+    print(f"Decoding: {len(frames) * SHARD_SIZE / (time.process_time() - start_s):,.0f} results/s")
     with (
-        ScriptedSite(outcomes[: len(frames) + 100], sector_count) as site,
+        ScriptedSite(outcomes[: len(frames) + 100], shard_count) as site,
         tempfile.TemporaryDirectory() as name,
     ):
         url, directory = f"--url={site.urls[0]}", Path(name)
 
         def wait_for_archive(_):
-            wait_until(lambda: len(list(directory.glob("tracks/*/*/*"))) == 10 * sector_count)
+            wait_until(lambda: len(list(directory.glob("tracks/*/*/*"))) == 10 * shard_count)
 
         cpu_s, memory_mb = measure_command(["archive", url, "--output", name], wait_for_archive)
         size = np.mean([path.stat().st_size for path in directory.glob("tracks/*/*/*")])
         print(f"Catching up: {result_count / cpu_s:,.0f} results/s, {memory_mb:.0f} MB")
-        print(f"Tracks: {size * 1440 / SECTOR_SIZE / 1e6:.0f} MB per intersection and day")
+        print(f"Tracks: {size * 1440 / SHARD_SIZE / 1e6:.0f} MB per intersection and day")
         for text, suffix in product(("all", "id:0"), ("parquet", "jsonl")):
             path, period = directory / f"a.{suffix}", [f"--from={frames[0]}", f"--to={frames[-1]}"]
             count = result_count if text == "all" else len(frames)
-            if (text, suffix) == ("all", "jsonl"):  # All sectors would take 8 GB.
-                text, count = "sector:0", count // sector_count
+            if (text, suffix) == ("all", "jsonl"):  # All shards would take 8 GB.
+                text, count = "sector:0", count // shard_count
             cpu_s, _ = measure_command(["export", text, path, url, *period], None)
             print(f"export {text} to .{suffix}: {count / cpu_s:,.0f} results/s", flush=True)
             path.unlink()
@@ -145,6 +149,29 @@ def time_readers(stored, follow_s):
         if follow_s:
             _, memory_mb = measure_command(["archive", url, "--output", name], measure_following)
             print(f"Following: at most {memory_mb:.0f} MB")
+
+
+def time_large_site(stored, shard_count):
+    """Let one archiver catch up on three minutes of shard_count shards."""
+    first_frame, minute_count = int(time.time() // 60 - 4) * 600, 3
+    outcomes = list(zip(range(first_frame, first_frame + 600 * minute_count + 100), cycle(stored)))
+    with ScriptedSite(outcomes, shard_count) as site, tempfile.TemporaryDirectory() as name:
+
+        def wait_for_archive(_):
+            while len(list(Path(name).glob("tracks/*/*/*"))) < minute_count * shard_count:
+                time.sleep(1)
+
+        start_s, arguments = (
+            time.monotonic(),
+            ["archive", f"--url={site.urls[0]}", "--output", name],
+        )
+        cpu_s, memory_mb = measure_command(arguments, wait_for_archive)
+        duration_s = 60 * minute_count
+        print(
+            f"{shard_count * SHARD_SIZE} intersections: {duration_s} s of results took "
+            f"{time.monotonic() - start_s:.0f} s, {cpu_s / duration_s:.2f} cores to follow, "
+            f"{memory_mb:.0f} MB"
+        )
 
 
 def generate_day(generator, ids):
@@ -187,6 +214,10 @@ def generate_day(generator, ids):
         name: generator.exponential(2, len(frames)).round(2) for name in CONFLICT_MEASURES
     }
     conflicts |= {name: generator.integers(0, 2**32, len(frames)) for name in ("a_id", "b_id")}
+    # Each conflict comes with a doubtful episode, as in the field world.
+    episodes = {name: conflicts[name].repeat(2) for name in SCHEMAS["episodes"].names[:4]}
+    probabilities = generator.uniform([0.5, 0.05], [1, 0.5], (len(frames), 2)).round(2).ravel()
+    episodes |= {"probability": probabilities, "is_conflict": probabilities >= 0.5}
     starts = np.sort(generator.integers(1, DAY_FRAMES // 100, (len(ids), 10)), 1) * 100
     edges = np.pad(
         (starts[..., None] + [0, 20]).reshape(len(ids), -1),
@@ -206,6 +237,8 @@ def generate_day(generator, ids):
         "counts": build_counts(volumes),
         "totals": build_counts(volumes.sum(0, keepdims=True)),
         "conflicts": pa.table(conflicts),
+        "episodes": (table := pa.table(episodes).cast(SCHEMAS["episodes"])),
+        "episode_totals": sum_episodes(table),
         "coverage": pa.table(coverage, SCHEMAS["coverage"].names),
     }
 
@@ -217,38 +250,42 @@ def shift_table(table, frame_count):
     return table
 
 
-def generate_sector(directory, sector):
-    store, ids = Store(str(directory)), SECTOR_SIZE * sector + np.arange(SECTOR_SIZE)
+def generate_shard(directory, shard):
+    store, ids = Store(str(directory)), SHARD_SIZE * shard + np.arange(SHARD_SIZE)
     rows = [
         (key, 1, f"Avenue {key // 90} at Street {key % 90}", 40.7, -74.0, "https://alpha:7400")
         for key in ids.tolist()
     ]
     store.create_table(
-        get_intersections_path(sector, 1),
+        get_intersections_path(shard, 1),
         pa.Table.from_struct_array(pa.array(rows, pa.struct(SCHEMAS["intersections"]))),
     )
-    tables = generate_day(np.random.default_rng(sector), ids)
+    tables = generate_day(np.random.default_rng(shard), ids)
     for first_frame in (FIRST_DAY + np.arange(DAY_COUNT)) * DAY_FRAMES:
         (directory / "coverage" / format_date(first_frame)).mkdir(parents=True, exist_ok=True)
-        day = Unit(int(first_frame), DAY_FRAMES, sector)
+        day = Unit(int(first_frame), DAY_FRAMES, shard)
         for name, table in tables.items():
-            # Of a large site, QUERIES read the 15-minute counts of only these days and this sector.
+            # Of a large site, QUERIES read the 15-minute counts of only these days and this shard.
             is_edge = first_frame // DAY_FRAMES - FIRST_DAY in (0, DAY_COUNT - 1)
-            if name != "counts" or is_edge or sector < MAX_EXPORTED_COUNT // SECTOR_SIZE:
+            if name != "counts" or is_edge or shard < MAX_EXPORTED_COUNT // SHARD_SIZE:
                 store.create_table(
                     day.get_path(name), shift_table(table, first_frame).cast(SCHEMAS[name])
                 )
 
 
-def time_queries(directory, intersection_count, repeat_count):
+def generate_month(directory, intersection_count):
     if not directory.exists():
         create_archive(Store(str(directory)), "Benchmark", 0)
         with ProcessPoolExecutor(count_cores()) as pool:
             list(
                 pool.map(
-                    partial(generate_sector, directory), range(intersection_count // SECTOR_SIZE)
+                    partial(generate_shard, directory), range(intersection_count // SHARD_SIZE)
                 )
             )
+
+
+def time_queries(directory, intersection_count, repeat_count):
+    generate_month(directory, intersection_count)
     output_path = directory / "output.csv"
     for name, query in (
         QUERIES | (EXPORTS if intersection_count <= MAX_EXPORTED_COUNT else {})
@@ -277,7 +314,7 @@ def time_queries(directory, intersection_count, repeat_count):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("part", choices=["archiver", "queries"])
+    parser.add_argument("part", choices=["archiver", "large-archiver", "queries"])
     parser.add_argument("--intersections", type=int, default=200)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument(
@@ -286,6 +323,8 @@ def main():
     options = parser.parse_args()
     if options.part == "archiver":
         time_readers(record_outcomes(100), follow_s=180)
+    elif options.part == "large-archiver":
+        time_large_site(record_outcomes(100), options.intersections // SHARD_SIZE)
     else:
         time_queries(options.output, options.intersections, options.repeats)
 

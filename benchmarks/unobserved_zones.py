@@ -3,7 +3,7 @@
 Each intersection has a zone on both approach lanes of each leg, 12 m from the stop line, and one on
 each corner. The coverage maps have --learning-s to learn before the cut. The table also gives the
 share of road users that results miss, inside and outside their unobserved area, and mean sizes per
-result. no_activity_s is 0, so the shares include the zones that would call only after that timeout.
+result.
 """
 
 import argparse
@@ -71,7 +71,7 @@ def play_scenario(arguments: argparse.Namespace, pattern: str, output_directory:
     outcomes, fuse_frame = {}, SectorPipeline.fuse_frame
 
     def record_outcome(pipeline, collection, *rest):
-        outcomes[collection.frame] = fuse_frame(pipeline, collection, *rest)
+        outcomes[collection.frame] = yield from fuse_frame(pipeline, collection, *rest)
         return outcomes[collection.frame]
 
     with contextlib.closing(run), mock.patch.object(SectorPipeline, "fuse_frame", record_outcome):
@@ -107,8 +107,7 @@ def count_zones(output_directory: Path, outcomes: dict[int, bytes]) -> Counter:
     frames = range(end_frame - (MEASURED_S + 2) * FRAMES_PER_SECOND, end_frame)
     truth, objects = (read_rows(datasets, name, frames) for name in ("truth_objects", "objects"))
     for intersection in range(INTERSECTION_COUNT):
-        settings = ControllerSettings(intersection, "controller", "private", zones, no_activity_s=0)
-        bank = DetectorBank(settings)
+        bank = DetectorBank(ControllerSettings(intersection, "controller", "private", zones))
         for frame in frames:
             key, time_s = (intersection, frame), frame * FRAME_PERIOD_S
             result = parse_result(text := render_result(outcomes[frame], frame, intersection))

@@ -1,4 +1,4 @@
-# Example Prometheus rules. docs/operating/monitoring.md says what to do about each.
+# Example Prometheus rules. docs/operate/monitoring.md says what to do about each.
 groups:
   - name: polefuse
     rules:

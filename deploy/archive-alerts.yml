@@ -1,4 +1,4 @@
-# Rules for `polefuse archive`. docs/operating/archive.md says what to do about each.
+# Rules for `polefuse archive`. docs/studies/archive.md says what to do about each.
 groups:
   - name: polefuse-archive
     rules:

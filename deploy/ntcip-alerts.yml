@@ -1,4 +1,4 @@
-# Rules for `polefuse ntcip`. docs/operating/monitoring.md says what to do about each.
+# Rules for `polefuse ntcip`. docs/operate/monitoring.md says what to do about each.
 groups:
   - name: polefuse-ntcip
     rules:

@@ -1,4 +1,4 @@
-"""Runs a pole with your own encoder. docs/operating/models.md has the whole procedure.
+"""Runs a pole with your own encoder. docs/connect/encoders.md has the whole procedure.
 
 python examples/own_encoder.py record labels.parquet
 polefuse fit labels.parquet --output my-bundle

@@ -4,6 +4,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 
 ## Accuracy
 
+- [Accuracy and bytes: the planner against its baselines](accuracy.md)
 - [The simulated world](simulated-world.md)
 - [A 4-byte token](codec.md)
 - [Nested scalar quantizers instead of residual VQ](scalar-or-vector.md)
@@ -42,6 +43,10 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Jumps in a pole's own view, and what a result says about its surveys](jumps-and-survey-status.md)
 - [One hazard model: an attempt, and how far alarms can get](one-hazard-model.md)
 - [A camera without programming](camera-pipeline.md)
+- [A frozen picture behind a running encoder](frozen-pictures.md)
+- [Publishing vehicles out to 200 m](range.md)
+- [Alarms from detections: deviations that include the filter's lag](alarms-in-turns.md)
+- [The remaining wrong answers of fusion, by cause](last-wrong-answers.md)
 
 ## Replication and faults
 
@@ -74,6 +79,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Each plan names its settings](plans-name-their-settings.md)
 - [Which known issues belong in the fault model](fault-model.md)
 - [A proposer writes its vote last](proposer-writes-last.md)
+- [Six ways to lose a delivered outcome, and one to spend two budgets](votes-without-proofs.md)
+- [Uploads through a stalled commit](stalled-commits.md)
+- [A slow survivor](slow-survivor.md)
 
 ## Performance
 
@@ -100,6 +108,17 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [A load generator for capacity tests](batched-load-generator.md)
 - [Where a frame's CPU time goes, and what could halve it](frame-path-budget.md)
 - [Fewer uploads and tokens save almost no CPU time](less-work-per-result.md)
+- [Where the time goes at 13,500 intersections](where-the-time-goes.md)
+- [One register for several radio sectors](shards.md)
+- [The work outside fusion that grows with results](per-result-work.md)
+- [Fusion in vectors](fusion-in-vectors.md)
+- [Calibration that rests, and searches that follow the evidence](calibration-cpu.md)
+- [Roles that follow the load](load-balancing.md)
+- [Shedding by measured fusion time, and fusion in steps](admission-and-steps.md)
+- [Shedding only what would be late](steal-bursts.md)
+- [A standby's first fusion](first-takeover.md)
+- [Packets per result](packets.md)
+- [The time of each new command, endpoint and page](operation-times.md)
 
 ## Verification
 
@@ -108,6 +127,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Replication bugs, and what found them](replication-bugs.md)
 - [What the fault matrix found](fault-matrix.md)
 - [Independent audit](audit.md)
+- [An independent check of shards and balancing](check-of-shards-and-balancing.md)
 - [Design review](design-review.md)
 - [Assumptions about the kernel and the standards](external-assumptions.md)
 - [Independent attempt to break P2, P3 and P4](safety-review.md)
@@ -118,12 +138,14 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [An independent check of generations and gaps](check-of-generations-and-gaps.md)
 - [Tests that were replaced after 0.3.0](replaced-tests.md)
 - [Four test failures that were seen once under load](failures-under-load.md)
+- [Checking upgrades with the old releases' own processes](upgrade-check.md)
 
 ## Operation
 
 - [Failing safe towards controllers](controller-adapters.md)
 - [One map, stored by sector and by hash](map.md)
 - [Priority requests that survive a failover](bus-priority.md)
+- [What a controller does with a priority request](priority-policy.md)
 - [A controller's event log from polls](signal-log.md)
 - [A closed loop in virtual time](corridor.md)
 - [The archive: exactly once without a lock, and a month in seconds](archive.md)
@@ -135,7 +157,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 
 ## Bugs
 
-Bugs with one cause share an entry. The [open ones](../README.md#known-issues) have tests that are expected to fail.
+Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) have tests that are expected to fail.
 
 **Clients and adapters:**
 [dashboard-faults](bug-dashboard-faults.md),
@@ -201,6 +223,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [revocation-ignored-by-primary](bug-revocation-ignored-by-primary.md),
 [announced-revision-stops-site](bug-announced-revision-stops-site.md),
 [unannounced-revocation-not-enforced](bug-unannounced-revocation-not-enforced.md),
+[lost-proposal-counts-as-evidence](bug-lost-proposal-counts-as-evidence.md),
 [missed-proposal-false-abstains](bug-missed-proposal-false-abstains.md),
 [dead-connections-hold-protected-slots](bug-dead-connections-hold-protected-slots.md),
 [client-drops-only-timely-replica](bug-client-drops-only-timely-replica.md),

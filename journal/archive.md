@@ -63,8 +63,127 @@ Only decoding reaches 200,000 results/s. A sector's minute of 15,000 results tak
 dictionary nor compression (83,000 a second, at 3.8 KB each), and 336 ms with both (0.45 KB). A single intersection is slower still per result, because a
 stored outcome holds its whole sector.
 
+## A second attempt at speed
+
+The host was shared, and equal runs differed by a third. These are CPU times for a sector's minute of 15,000 results and 355,000 objects, from successive profiles, so each row is rough.
+
+| Change | Before, ms | After, ms |
+|---|--:|--:|
+| Reuse freed blocks of up to 32 MiB in one arena, instead of unmapping them | 480 in all | 310 in all |
+| Screen all pairs of a frame in a vector loop, instead of one pair over its frames; equal conflicts | 50 | 21 |
+| Sort tracks per intersection | 31 | 35: no gain, since the reads miss the cache |
+| The same with prefetching | 44 | 30 |
+
+Run at the same time, the old and the new command processed 32,000 and 47,000 results per CPU second from a recording of 190 s, and 24,000 and 33,000 from the benchmark's loop of 100 s, whose IDs recur within a window.
+That is a factor of 1.4 to 1.5; the commit's "doubles" came from successive profiles and is wrong. Most of the gain is system time.
+
+**What stands in the way of 200,000,** or 75 ms a minute. Decoding takes 40 to 50 ms for 9.6 million values, because each code's position depends on the previous one. Arrow's writer takes 43 ms for the tracks, and 29 ms with
+`BYTE_STREAM_SPLIT` and LZ4, which older readers lack for integers. Those two alone exceed the budget. The HTTP client takes a tenth of the CPU time. The replica only forwards stored bytes, unless a shard has several sectors:
+it then decodes and encodes each frame again, which took 26 to 33 µs per result and takes 12 with whole-row copies. A reader of whole shards would avoid that.
+
+`export` spends 65 ms decoding, 125 building columns and 300 to 500 in Arrow's writer, whatever the batch size or the compression. The writer now has its own thread, which cannot raise the rate per core.
+Only a Parquet encoder of our own, or a flatter schema, would.
+
+The archiver now starts a thread per 64 sectors. With 540 sectors on three cores, shared with the scripted replicas, it wrote 1,410 of 1,620 sector-minutes before we stopped it after 330 s: 65,000 results a second.
+We did not find why three threads gain so little; the interpreter lock and 13,000 extra files with an fsync each are the suspects. Its memory was not measured; the 40 s that each sector keeps are about 10 MB.
+
+| Query change | Before | After |
+|---|--:|--:|
+| Snappy instead of zstd, for files a quarter to a third larger: one file of totals | 480 µs | 297 µs |
+| All conflicts stream into DuckDB's sort | 4.0 s | 2.5 s |
+| All counts: three pieces per line, and cheaper bins and cells; CPU time | 7.5 s | 5.2 s, of which 1.1 writes 2.9 GB |
+| The same code changes, for totals, on equal files | 12.8 to 13.3 s of CPU time | 12.7 to 13.0 s: no gain |
+| Reusing the heap in queries | | No gain |
+
+Totals of 13,500 intersections took 48 to 50 s at a load average of 60 to 90 on 32 cores, so the 30 s are not shown. They open 35,000 files, and only a unit longer than a day would change that.
+
 ## The studies page
 
 It is served by a process of its own. A node could have served it, but a month's query takes seconds of CPU time and hundreds of MB, next to deadlines of
 250 ms. The archiver could have too, but it may be sharded or dead. The server holds no token: it passes its user's token to a node, whose
 answer to `/v1/site` says whether it is valid and which intersections it reads. So the page needs a running node, which the commands do not.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Speed
+
+These times are from a shared Intel Xeon VM under other load, with the files in the page cache.
+
+`python -m benchmarks.study_speed queries --intersections N --output DIR` queries 31 days on two cores. **Its archive is generated, not recorded:** each
+intersection has 20,000 vehicles a day, 10 conflicts an hour and 10 short outages a day. The ranges are of two or three runs.
+
+| Query | 200 intersections | 13,500 |
+|---|--:|--:|
+| `counts --bin total` | 0.7–1.1 s | 30–33 s; 48–50 s while the host is overloaded |
+| `counts --intersection 77` | 0.5–0.7 s | 1.0 s |
+| `conflicts --rank rate`, with or without `--kind` | 0.6–0.7 s | 20–22 s |
+| `conflicts --limit 1000` | 0.9–1.0 s | 14–17 s |
+| `counts --bin day` | 1.5–2.0 s | not measured |
+| All 15-minute counts, 2.9 GB of CSV | 3.0–4.3 s | not measured |
+| All conflicts, 300 MB of CSV | 2.5 s | not measured |
+
+The generated month has only merged days. A period that includes today also reads up to 110 files per table and sector.
+
+`python -m benchmarks.study_speed archiver` runs the commands once, against scripted replicas that serve 200 intersections of the field world. Rates are per second of
+the command's CPU time, including its start.
+
+| Work | Result |
+|---|--:|
+| Following the site | 0.07 cores, 444 MB |
+| Decoding stored outcomes, alone | 278,000 results/s |
+| Catching up, with tracks, counts and conflicts | 30,000 results/s on a busy host, 481 MB |
+| The same without its start, from a recording of 190 s instead of 100 s | 47,000 results/s on that host |
+| `export all` to Parquet | 19,000 results/s on that host, and 30,000 on a quieter one |
+| `export sector:0` to JSON Lines | 61,000 results/s |
+| `export` of one intersection's 10 minutes | 3,100 to 3,500 results/s |
+| Size of the tracks | 153 MB per intersection and day |
+
+A site of 13,500 intersections has 135,000 results a second. On three cores, which also ran the scripted replicas, one archiver processed 65,000 of them a second,
+so such a site needs about three shards of that size. `python -m benchmarks.study_speed large-archiver --intersections 13500` runs this case.
+
+## Whole shards
+
+New York was to run with the archive following, and a replica decoded and encoded each frame again to leave out its shard's other sectors. That took 12 µs per result, or 3% of a worker's time.
+The archiver could have split each shard's outcomes itself, but it would have had to learn the sectors of removed intersections. The archive's unit is now the shard instead, which also halves its files.
+
+| Change | Effect |
+|---|---|
+| `whole_shard=true` | The replica only forwards stored bytes. Totals of 13,500 intersections fell from 30 to 20 s. |
+| Requests of 5 s, at different frames for each shard | A replica sends 1 MB at a time, not 13 MB, and not all in the same second. We did not measure the effect on latency. |
+| No limit on concurrent readers, and a reader stays with the replica that answered | A dead node costs each shard a timeout a minute. Before, its 3 s held one of two readers per thread, for every sector. |
+| The map by shard, each minute, rebuilt only if it has changed | Each process had fetched the whole site's map from one worker every ten minutes, and built its part again. |
+| Daily totals of the episodes | Ranking a month of 13,500 takes 6 to 10 s, against 20 to 22 s with sectors and before there were episodes. |
+
+Two things got worse, and we found both only by measuring again. A month's counts read each file twice, because a shard no longer fitted into one group of bins. One pass, a day at a time, took that step from 3.5 to 1.6 s of CPU time.
+Following 200 intersections took 596 MB:
+
+| Change | Peak while catching up, MB | CPU time |
+|---|--:|--:|
+| None | 604 | |
+| Free each form of the objects after its last use | 557 | |
+| No `mmap` for large blocks; reverted | 550 | Equal |
+| Keep the 40 s of overlap as stored bytes, and decode into tables of the final size | 455 | +9% |
+
+On separate machines, six processes on one VM of 8 cores followed 13,500 intersections through the loss of a zone, with a lag of 39 to 67 s and 11 GB. That was before the last row.
+A hedged request for the map, cancelled during its TLS handshake, made uvloop log an error there, so that request is no longer hedged.
+
+On the release's source and a busy host, `benchmarks/study_speed.py` gave 497 to 502 MB and 31,000 to 35,000 results a second while catching up, and 492 MB while following. It loops 100 s of outcomes, whose IDs recur within a window.
+The table above used 300 s, with which the command caught up at 48,000 results a second.
+
+### What stands in the way of 200,000
+
+The budget for a shard's minute of 30,000 results is 150 ms, and it takes 480:
+
+| Step | ms |
+|---|--:|
+| Decoding, with the overlap | 144 |
+| Arrow's Parquet writer, with the files' fsync | 83 |
+| Conflicts | 71 |
+| Sorting tracks | 65 |
+| Passages | 60 |
+| Trajectories, the tracks' columns and the rest | 60 |
+
+No step has a third of the time, and the first two alone exceed the budget. For `export`, 15,000 results have 9.4 million values. Arrow's writer takes 418 ms for them, and 267 ms with neither dictionary nor compression, where the budget is 75.
+Decoding takes 60 and building the columns 93. A Parquet encoder of our own could write the stored integers as dictionary indices, and might reach 150,000 a second. We did not build it: it would be a second implementation of a file format that users' tools must read for years.
+
+For the counts' CSV, two pieces per line instead of three took 2.7 s of CPU time against 2.2, since encoding the pairs costs more than the shorter `take` saves.

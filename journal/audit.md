@@ -61,7 +61,7 @@ late or blank frame.
 
 ## Repeat on separate machines
 
-The same recorder and checker ran unchanged beside the [2-core runs](../docs/results/performance.md#three-2-core-servers),
+The same recorder and checker ran unchanged beside the [2-core runs](../docs/measurements/performance.md#separate-machines),
 on two intersections per sector, with a new seed, after the takeover and corruption fixes. Both runs at
 100 intersections passed. At 200, finding 3 stands: 452 of 17,600 outcomes were late, and 20 rereads
 were unavailable while the survivors were overloaded. Every final reread was identical. Membership
@@ -344,7 +344,7 @@ Every planted fault of the schedule, accident, report and audit checkers was sti
 
 ### Runs
 
-[Fault testing](../docs/results/fault-testing.md#audit) lists the 30 final runs. Before them, `outages`, `membership` and
+[Fault testing](../journal/audit.md#audit) lists the 30 final runs. Before them, `outages`, `membership` and
 `gray` passed on earlier commits with four cores. P6 was not measured again. These are the traces of the three failures.
 
 1. **`gray`, seed 930001, at 2.1 s. Not fixed.** The copies arrived at 180 to 186 ms from node 2, at 190 to 205 ms
@@ -361,3 +361,148 @@ Every planted fault of the schedule, accident, report and audit checkers was sti
 To test a real overload, `peak` also ran with 125 intersections on three cores (seed 920003). That run is invalid as a
 measurement, because the simulated poles fell 66 s behind. Of 77,500 outcomes, 10,323 were late or missing, but P2 to P5
 and P7 held. 850 abstains said `outage`, some of them before any fault, and 50 said `no_evidence` although uploads had arrived.
+
+## Audit of version 0.4.0
+
+A model that wrote none of the code checked the promises of [Guarantees](../docs/design/guarantees.md), the archive's and the adapters'. No person has reviewed this.
+The [third review](review-of-wrong-answers.md#third-review) judges the wrong answers.
+
+### Method
+
+Three nodes with one worker each, the load and the recorder shared five cores of a VM that others also used. The API had TLS, shards had two sectors, and the radio lost 15%.
+The recorder watched one or two intersections of each large sector, and the simulator's records covered the rest. Both adapters ran, and the archive's tracks were compared with the delivered objects.
+A slowed node was stopped for that share of every 20 ms. Every run below was valid. One more was invalid, at 50% steal time, and one ended because a budget change timed out in an extreme overload.
+
+| Commit | Faults | Intersections | Disk | Seed | Outcomes | Late | Abstains for overload or failover | Slowest, ms |
+|---|---|--:|---|--:|--:|--:|--:|--:|
+| cdaa9492 | Power loss, stalled disk, one-way partition, pause, empty disk, kill | 100 | Shared | 481002 | 49,000 | 0 | 0 | 187 |
+| cdaa9492 | Two kills, each beside a survivor that is slowed by 55% | 150 | Shared | 481003 | 60,000 | 1,600 | 14,458 | 429 |
+| cdaa9492 | 22 one-way partitions, 2.2 s apart, at 0.2 Mbit/s | 12 | Shared | 481004 | 6,720 | 0 | 37 | 210 |
+| cdaa9492 | Seven stalled disks, `dense` | 24 | Shared | 481005 | 13,200 | 180 | 12 | 758 |
+| cdaa9492 | Ten stalled disks, `dense` | 24 | Memory | 481007 | 13,200 | 0 | 0 | 137 |
+| cdaa9492 | `zones`, with six nodes | 16 | Shared | 481006 | 8,800 | 0 | 0 | 224 |
+| 02192aa6 | All nodes slowed by 80%, with a power loss; then two slowed and one paused | 100 | Shared | 481011 | 43,000 | 8,600 | 11,102 | 1,020 |
+| 595a961e | The first row's six kinds | 150 | Shared | 481021 | 69,000 | 200 | 50 | 355 |
+| 595a961e | The same | 150 | Memory | 481022 | 69,000 | 200 | 50 | 385 |
+| 595a961e | Two kills beside a slowed survivor | 150 | Shared | 481003 | 60,000 | 1,550 | 250 | 678 |
+| 595a961e | The same | 150 | Memory | 481003 | 60,000 | 0 | 0 | 201 |
+| 595a961e | All nodes slowed by 70%, with a power loss and 25% steal time; then a pause | 100 | Memory | 481025 | 43,000 | 4,400 | 8,038 | 480 |
+| 595a961e | `zones` | 16 | Memory | 481024 | 8,800 | 0 | 0 | 212 |
+| 595a961e | 22 one-way partitions | 12 | Memory | 481023 | 6,720 | 0 | 48 | 221 |
+
+**No run had a differing or lost result, an exceeded budget or grant, a late token in a result, hidden blindness, or an archived object that differed.**
+The runs shared their cores with different loads, so they do not compare the commits.
+
+### Findings
+
+- **P1 did not hold at 150 intersections on these cores.** In seed 481021, another 1,400 outcomes were late and 50 were not streamed during the final reread, with two nodes left. We did not trace them.
+  In seeds 481005 and 481003, the slowest frames had writes of 200 to 400 ms on several nodes at once, so the shared disk had stalled.
+- **A primary that cannot hear its peers can publish false `no_evidence` abstains** if the servers are short of CPU time. Their age of evidence is too high, up to 700 ms, although the two previous frames have results.
+  `false-no-evidence-after-inbound-cut` showed it in both runs on busy cores, and in neither on idle ones. Seed 481022 had 67 at such a partition, and 100 late outcomes. It errs on the safe side, and has no test.
+- **A second fault within about 2 s of the first one's end** can give the frame to a standby without uploads, which abstains. With gaps of 3 s, none of 22 did in virtual time. The guarantees now say so.
+- In an overload of all nodes, rereads time out, and the client reports gaps.
+- The fault model promised one outcome per frame "whatever fails", although nodes that missed a restore can serve as a separate site. It now names that exception.
+- The audit itself reported a call as wrong that abstains or incomplete results had rightly held. That check is corrected.
+
+### Reproductions
+
+Of the 91 reproductions of earlier bugs, **88 hold at 595a961e, one is marginal, and two fail**. The two that fail are `known-26-overload-collapse`, with all 2,500 outcomes late, and `known-27-fault-during-overload`. Both are the open bug `overload`.
+Nineteen of the 88 needed the adaptations below. Three failed on busy cores with steal time, and held when they were repeated on idle ones.
+The marginal one is `known-22-second-fault-after-return`. Its slowest results took 397 ms on busy cores, 254 ms on idle ones at up to 25% steal time, and 250 ms at 3%, which held. At d5ba87ce they had taken 236 ms.
+An earlier run of the unchanged scripts at 8e5d2e8b, on busy cores with up to 57% steal time, had 68 that held.
+
+| Changed contract | Scripts that fail unchanged | Adaptation | Test of the new contract |
+|---|---|---|---|
+| A restore needs a decision on the credentials. | Nine of `backup/` | `--keep-credentials` | `test_restore_loses_later_results_and_keeps_revocations` |
+| Retention is [at least the period](retention-at-least.md). | `expired-frame-served-again`, and `restore-unexpires-frames` of those nine | An identical result or HTTP 410 at first, and only 410 later | `test_frame_older_than_the_retention_period_is_gone` |
+| Unknown coverage calls at once. | Eight of `ntcip-*`, and `mqtt-stopped-car-heading` | `no_activity_s = 300` | `test_area_in_which_working_poles_have_seen_nobody_is_provisionally_unobserved` |
+
+### Signals, from the manual
+
+At 8abd22af, three intersections had `range_m` 200, the field sensors with an advance radar and camera, and a bus, a truck and three cars every 30 s. One zone was drawn in the browser.
+A proxy recorded the SNMP messages between two pairs of adapters and three simulated controllers.
+
+| Tried | Result |
+|---|---|
+| The editor | The zone lit up for each car. A subscriber's token could not save it, and the administrator's could. |
+| Priority through a kill, a restart and a pause of the adapter, and a kill of a node | All 24 buses got a request, 5 to 14 s ahead, and no truck did. None was duplicated or left open. The longest gap between writes was 0.6 s. |
+| Two nodes down for 5 s | All detectors called, and open requests were cancelled after 1 s. |
+| `--shard` | It split the three controllers 3 to 0, because it uses a hash. Forty parts of 2,000 would have 33 to 63. |
+| `atspm` on both adapters' logs | It gave actuations, arrivals on green, split failures and terminations. |
+| The archiver killed, and then two at once | All 79,548 archived objects equalled the export. |
+| `polefuse corridor` with two signals, 360 s and seed 4811 | It took 5 minutes of CPU time. Its four buses gained 23%, and the others lost 15%, which is too small a sample to judge. |
+
+### Changed tests
+
+| Change since 8e5d2e8b | Verdict |
+|---|---|
+| Frames in flight during a backup; the archive's coverage; the ranking by expected conflicts | As strict or stricter for what is promised |
+| Shedding only in a lasting overload; `equal_phases`; `added_during_a_move`; the moved tests of fusion | As strict. The move's row remains, with another seed. |
+| The replay on the real clock | Less strict, as recorded: an invalid run passes, and then P1 is not checked. |
+| Three tests of still streets; the speed variance in `test_format_1` | Less strict or deleted, because the contracts changed. |
+| The quick tier without slow cluster tests | `make test-all` still runs them. |
+| `no_activity_s = 300` in the audit and in the test with Net-SNMP | The same assertions, but neither has the default. |
+
+### Not tested
+
+We did not test P6, the accidents beyond the reproductions, site changes under load, retention under load, several workers per node, separate machines, or a real loss of power.
+Nor did we test S3, MQTT over TLS, a GTFS feed, cameras, or the corridor's published figures. The signals' test preceded the new default of `no_activity_s`.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Audit
+
+Every scenario in `audit/scenarios/`, and a random schedule, ran at least twice with new seeds on one AMD EPYC VM.
+A run's nodes, load generator, recorder and adapters shared five cores. `peak` had ten cores and 75 intersections,
+and the others had 8 to 25 intersections. Unrelated jobs also used some of those cores for the seeds up to 930008.
+
+"Replicas" is `subscribers.replicas` of the simulator's subscribers; the recorder's `polefuse.client` always follows a pair.
+The table counts the outcomes outside outages, and gives the highest latency of a first copy. The runs marked †
+used commit `b87643d`, and the others `b70dc9c`. Performance has the figures from separate machines.
+
+| Scenario | Seed | Bundle | World | Replicas | Outcomes | Slowest, ms | Verdict |
+|---|---|---|---|---|--:|--:|---|
+| `blind-poles` | 930012 | `compact` | Field | `all` | 6,720 | 180 | Passed |
+| `blind-poles` | 930034 | `dense` | Field | `pair` | 6,720 | 163 | Passed |
+| `bundles` | 930009 | Both | Standard | `pair` | 11,760 | 221 | Passed |
+| `bundles` | 930038 | Both | Field | `all` | 11,760 | 143 | Passed |
+| `clocks` | 930011 | `compact` | Field | `all` | 6,720 | 137 | Passed |
+| `clocks` | 930033 | `dense` | Standard | `pair` | 6,720 | 142 | Passed |
+| `disks` | 930006 | `compact` | Field | `pair` | 6,000 | 149 | Passed |
+| `disks` | 930036 | `dense` | Standard | `all` | 6,000 | 140 | Passed |
+| `gray` | 930001 | `compact` | Standard | `pair` | 13,200 | 219 | **Failed** |
+| `gray` | 930014 | `dense` | Field | `all` | 13,200 | 158 | Passed |
+| `gray` | 930041 † | `compact` | Standard | `pair` | 13,200 | 142 | Passed |
+| `long-outage` | 930008 | `compact` | Standard | `all` | 8,300 | 157 | Passed |
+| `long-outage` | 930032 | `dense` | Field | `pair` | 8,300 | 148 | Passed |
+| `membership` | 930002 | `dense` | Standard | `pair` | 6,720 | 194 | Passed |
+| `membership` | 930015 | `compact` | Field | `all` | 6,720 | 152 | Passed |
+| `network` | 930007 | `dense` | Standard | `pair` | 6,720 | 141 | Passed |
+| `network` | 930037 | `compact` | Field | `all` | 6,720 | 137 | Passed |
+| `outages` | 930004 | `dense` | Field | `all` | 3,264 | 136 | Passed |
+| `outages` | 930031 | `compact` | Standard | `pair` | 3,264 | 134 | Passed |
+| `peak` | 930021 | `compact` | Standard | `pair` | 48,750 | 164 | Passed |
+| `peak` | 930022 | `dense` | Field | `all` | 48,750 | 141 | Passed |
+| `random` | 930010 | `compact` | Standard | `pair` | 4,860 | 142 | Passed |
+| `random` | 930013 | `dense` | Field | `all` | 4,860 | 147 | Passed |
+| `random` | 930043 † | `compact` | Field | `all` | 4,860 | 143 | Passed |
+| `slow-sensors` | 930005 | `dense` | Field | `pair` | 4,000 | 178 | Passed |
+| `slow-sensors` | 930035 | `compact` | Field | `all` | 4,000 | 146 | **Failed** |
+| `slow-sensors` | 930042 † | `compact` | Field | `pair` | 4,000 | 153 | Passed |
+| `zones` | 930003 | `compact` | Field | `pair` | 8,800 | 219 | Passed |
+| `zones` | 930016 | `dense` | Standard | `all` | 8,800 | 926 | **Failed** |
+| `zones` | 930016 † | `dense` | Standard | `all` | 8,800 | 178 | Passed |
+
+No run had a differing result, an exceeded budget or grant, a late token in a result, or hidden blindness.
+Three runs failed:
+
+- In `gray`, the client yielded 7 results of one frame after up to 262 ms. The primary's links had just started
+  to lose 30% of their packets. Two replicas had delivered the frame by 205 ms, and the recorder then stalled for 45 ms.
+- In `slow-sensors`, one intersection abstained one frame earlier than P7 demands. Its poles had just been cut
+  off, and its primary was paused in that frame.
+- In `zones`, another program took a port of a killed node, which then could not restart. Every later fault left
+  two sectors without a majority, so 1,500 outcomes were missing or late, and 1,564 could not be reread at the end.
+  The same seed passes when no other program uses those ports.
+
+[The journal](audit.md) has the traces of these failures, and the runs on earlier commits.
+The first two seeds [passed on a later commit](separate-machines.md#the-same-faults-on-one-machine).

@@ -81,3 +81,28 @@ the placement of sectors, which the scenario's validation repeats. The report to
 
 A stall of the poles across the end of a run first hung it, because they waited for a frame after the world's last. Without that wait, the run
 passed, because the loop ended before it had sampled its lag. Both are fixed and tested.
+
+## Steadier on slow machines
+
+At 13,500 intersections, a few slow load machines made whole runs invalid. A process with the poles of six sectors used half a core here, so it would be saturated on a machine of half the speed
+while other cores idled. It now holds about 300 poles, and the sectors of one shard go to different processes. We did not measure that change by itself.
+
+One process also computed a world and tracked its views, which took 40 ms per frame for 25 intersections, and could not keep up with 100. Tracking now has a process for each 150 poles.
+Twelve sectors of 100 intersections then played with a lag of 34 ms at p99. The generator is no cheaper: a sector takes about 13 ms per frame, of which the poles take 7.8, the recorder 3.6 and
+packed subscribers 1.5. Opening grants and sending hellos in Python are the largest parts that a kernel could still take, at about 1.6 and 1.1 ms.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+`python -m benchmarks.load_generator bolinas --set duration_s=15 --set site.intersections=50 --set cluster.workers_per_node=1`
+plays both generators at once, with TLS. These are means of three rounds on six cores of a busy Xeon VM, per sector and frame.
+
+| | `full` at 20 Mbit/s | `batched` | `full` at 1 Mbit/s | `batched` |
+|---|---|---|---|---|
+| The servers' CPU time, ms | 19.7 | 20.0 | 24.6 | 24.2 |
+| Uplink bytes and packets | 16,660 and 102 | 16,920 and 102 | 10,770 and 100 | 10,780 and 100 |
+| Downlink bytes and packets | 3,530 and 24 | 3,530 and 24 | 27,210 and 101 | 27,260 and 101 |
+| The generator's CPU time without its worlds, ms | 51 | 15 | 63 | 20 |
+| The CPU time of one world, ms | 13 | 28 | 13 | 29 |
+
+Allow 0.65 of a core per sector for `full`. For `batched`, allow 0.15 per sector and 0.4 per world, both for 25 intersections; with more sectors,
+each takes less. On 14 cores, it played 1,900 intersections in three worlds validly, and lagged with 2,500.

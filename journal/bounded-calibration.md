@@ -11,7 +11,7 @@ No further rule could end that, because the tokens of two such scenes are the sa
 
 The damage is limited instead of the evidence perfected. One function scales every estimate to 1.5 m within 40 m, and 100 ms.
 Anything larger is a proposal, so a wrong conclusion costs a flag or an exclusion, and no longer a displaced intersection.
-[The manual](../docs/internals/calibration.md) describes the result.
+[The manual](../src/polefuse/fusion/calibration/__init__.py) describes the result.
 
 | Option | Verdict |
 |---|---|

@@ -23,4 +23,17 @@ A pole behind a NAT has to send before it can be told the time, so no rule can p
 pole's hello in every frame would take 0.52 Mbit/s per 100 poles, which is more than the budgets that are at risk can spare.
 Plans leave 11% of the budget unused, however. From 5 Mbit/s per 100 poles, that holds the hellos of all poles in one frame.
 
+**A failed attempt: fewer first hellos.** In `experiments/thinned_hellos.py`, 50 of 100 poles reboot, and use each slot with a probability until their clock is verified.
+Their clock errors are random within 10 s, or aligned so that all hellos fall into one frame. Each cell is one virtual run, with the peak frame as a share of the budget, and the poles that have a grant after 15 s.
+
+| Budget, errors | Every slot | A quarter of the slots |
+|---|---|---|
+| 0.25 Mbit/s, random | 96%, 48 | 89%, 15 |
+| 0.25 Mbit/s, aligned | 187%, 50 | 116%, 18 |
+| 1 Mbit/s, random | 88%, 50 | 86%, 33 |
+| 1 Mbit/s, aligned | 88%, 50 | 89%, 33 |
+
+Thinning does not prevent the one excess, which lasted one frame, and it keeps two thirds of the poles out. Not tried: at these budgets a rebooted pole is silent for 3.1 s,
+so plans could reserve a hello in every frame for the silent poles alone. At 0.25 Mbit/s, 25 cut poles would then take half of the budget.
+
 **Tests.** `tests/sector/test_uplink_budget.py`, and `wrong_clock` in `tests/known_issues/test_uplink.py`, which is expected to fail.

@@ -13,7 +13,7 @@ compound schedules of `draw_slow_clocks` play.
 **Remedy.** `status` named `site restore`, which needs every member. It now names `site replace-node --destroyed`, and the manual has the steps. On real processes,
 results resumed with that command, `site restore` and its repetition exited 0, and results from before the blackout reread identically.
 `test_status_names_the_command_that_ends_the_wait_after_a_blackout` covers both. If the node has lost its cache directory too, the
-[vote on the change](../docs/operating/site-changes.md) needs an answer from the third address.
+[vote on the change](../docs/operate/site-changes.md) needs an answer from the third address.
 
 **Not attempted.** `site restore` could confirm the clock by the administrator's while a node is down.
 

@@ -32,5 +32,5 @@ The last four tests of `tests/dashboard/test_browser.py` cover these, except the
 | At 390 px, a tap changed a scene that was off screen, and the timeline's texts overlapped. | The panels are stacked. | The page scrolls to the scene, and the title is shortened to fit. |
 | `frame=abc` opened live silently, a long token showed a JSON error, an abstain listed no poles, and the third node was cut off. | Missing cases. | Added. |
 
-Two faults remain. A saved frame shows today's poles, because no endpoint has their history. A hung node gets its banner only after two
+Two faults remained at first, and were fixed later by the endpoint `layouts` and by a banner for stale nodes. A saved frame shows today's poles, because no endpoint has their history. A hung node gets its banner only after two
 timeouts of 3 s, although its row says "stale" after 0.9 s.

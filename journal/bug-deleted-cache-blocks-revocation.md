@@ -3,7 +3,7 @@
 **Found by** a tester model, on real processes.
 
 **Symptom.** One node is dead. A second restarts on its intact data directory, without its cache directory. `keys revoke-token` and
-`site replace-node --destroyed` then exit 1, and the token stays valid. docs/operating/commands.md said that the kernel cache may be deleted,
+`site replace-node --destroyed` then exit 1, and the token stays valid. docs/try/first-run.md said that the kernel cache may be deleted,
 and that is the same directory, both by default and in the unit file.
 
 **Cause.** Since 057555c, `select_vote` takes `lacks_earlier_votes` from the cache directory alone, so the intact vote file does not count.

@@ -42,3 +42,8 @@ gets a later arrival than the one that admitted it. The cost is that a dead adap
 
 A feed's position is often 30 s old, so it cannot simply be matched by distance. The adapter lists the vehicles that could have got to the bus, and takes the least
 lateness. Preferring the nearest would give a punctual bus the priority of a late one behind it. No real feed was available; the limits of 90 s and 20 m/s are guesses.
+
+## On real processes
+
+`tests/adapters/test_priority_processes.py` runs three nodes, two adapters and the simulated controller. Within five requests, it kills the primary adapter, starts it again, kills the owner node, pauses the
+primary and resumes it. No request was duplicated or interrupted, and each was cleared within 0.15 s of its time without a fault. The two requests that the standby made began 2.1 s later, which is its wait.

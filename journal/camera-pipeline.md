@@ -1,7 +1,7 @@
 # A camera without programming
 
 **Problem.** A user had to write the video loop, the detector and the projection. The usual projection, of a box's bottom edge, gave up to 29% false
-vehicles on a real junction, because cameras on different sides disagree by metres. `docs/operating/cameras.md` has the design and the current figures.
+vehicles on a real junction, because cameras on different sides disagree by metres. `docs/connect/cameras.md` has the design and the current figures.
 
 ## From a box to a footprint
 
@@ -50,9 +50,9 @@ A test through MediaMTX found three defects.
 - A video file with under 1,000 processed images was frozen from its second pass, since all its checksums were known. Its end now clears them.
 - FFmpeg probed each connection of a 7 Hz stream for 5 s. `fpsprobesize=0` left 3.1 s, and `analyzeduration` of 0.5 s leaves 1.1 to 1.4 s.
 
-## A frozen picture that is still encoded (open)
+## A frozen picture that is still encoded
 
-`tests/known_issues/test_frozen_cameras.py` shows it. For these attempts, OpenCV's `vtest.avi` ran for 5 s at 512x384 and 10 Hz, and then one image was held for 35 s (15 s for QP 38, MJPEG, the dark scene and noise of 0.2):
+[A later entry](frozen-pictures.md) has the design that we use. For these attempts, OpenCV's `vtest.avi` ran for 5 s at 512x384 and 10 Hz, and then one image was held for 35 s (15 s for QP 38, MJPEG, the dark scene and noise of 0.2):
 unchanged (frozen), or with Gaussian noise of the stated grey levels (a live, still street). x264 encoded it with a key frame every 2 s. The table has the time until the first report.
 
 | Rule | QP 30 | CRF 23 | 500 kbit/s | Any, with a clock |
@@ -81,3 +81,29 @@ wrong threshold makes a working camera blind on every quiet street. That rule ne
 
 MediaMTX sent its first RTCP sender report up to 10 s after the connection, so arrival times are always needed too. The earliest arrival relative to the presentation times removes jitter and backlog.
 A camera's clock is accepted only if it fits that estimate, since cameras often run without NTP.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Measurements
+
+`python benchmarks/camera.py cameras.toml FIT TEST --stride 4` runs DETR ResNet-50 at 512 × 384 on `vtest.avi` of Debian's `opencv-doc`. That is view 1 of
+PETS 2009 S2.L1 (Ferryman and Shahrokni, University of Reading), with truth by Anton Milan. Eight control points fit with an error of 0.07 m.
+The first half aligns their survey with the truth's, and the second is scored, image by image, at a score of 0.5 and within 1 m.
+
+| Projection | Missed per 100 pedestrians | False per 100 | Error |
+|---|--:|--:|--:|
+| Footprint | 7.0 | 2.2 | 0.28 m |
+| The middle of a box's bottom edge | 7.4 | 2.6 | 0.26 m |
+
+At 384 × 288, through RTSP and a cluster on three busy cores, one minute of results had 6 missed and 18 false pedestrians per 100,
+after a shift onto the truth's survey. The detector managed four images a second, and 13% of the frames were abstains.
+
+The truth has no vehicles. For the generated boxes of `tests/camera/test_footprints.py`, the mean error is 0.3 m for cars and 0.9 m for buses, against 2.0 m
+and 4.8 m by the bottom edge. If the border cuts them, it is 0.5 m and 1.2 m.
+
+On one core of a busy Xeon, the model took 459 ms per image. Everything else after decoding took 8.7 ms on average, from images enlarged to 1440 × 1080.
+
+`python -m benchmarks.frozen_pictures vtest.avi --first-seed 100 --view-count 6` encodes crops of that video in six ways, under a clock, and freezes them for 20 s at random times.
+It found 118 of 120 freezes amid motion, in a median of 1.4 s, and 19 of 24 others. Of 35,820 live images, 6 counted as frozen. This takes 0.8 ms per 1080p image.
+
+`pytest tests/camera` covers the rest with generated images, tiny generated models and MediaMTX. **No physical camera was tried.**

@@ -74,3 +74,39 @@ that fusion estimates while running.
 Labels without false candidates cannot show whether the encoder has none or the labeller dropped them.
 A neutral objectness had already failed (see above), so `fit` now asks. Overfitting was printed but
 accepted; it is now a refusal, and rows are held out in blocks so that neighbouring frames stay together.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Errors at each rate
+
+`python benchmarks/codec.py BUNDLE` measures the field world on a seed that nothing was fitted on, and
+also times encoding and decoding. Errors are root mean squares per axis; "added" is against float16.
+The squared error over the reported variance is in parentheses, where 1 is calibrated. Losses are in
+nats. At low rates, only the lengths of long vehicles are measured, so the size error is larger.
+
+`compact`:
+
+| Bytes | Added error, m | Position, m | Heading, rad | Speed, m/s | Size, m | Class loss | Objectness loss |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2 | 2.436 | 2.88 (1.00) | 0.56 (0.98) | 0.70 (1.23) | none | 0.535 | 0.409 |
+| 3 | 0.584 | 1.73 (1.11) | 0.36 (1.15) | 0.42 (1.04) | 1.39 (1.26) | 0.532 | 0.377 |
+| 4 | 0.235 | 1.66 (1.13) | 0.33 (1.12) | 0.26 (1.07) | 1.23 (1.16) | 0.521 | 0.354 |
+| 5 | 0.127 | 1.65 (1.13) | 0.32 (1.12) | 0.22 (1.08) | 0.88 (1.16) | 0.497 | 0.349 |
+| 6 | 0.070 | 1.64 (1.13) | 0.32 (1.12) | 0.21 (1.09) | 0.66 (1.14) | 0.491 | 0.348 |
+| 8 | 0.020 | 1.64 (1.14) | 0.32 (1.12) | 0.20 (1.09) | 0.59 (1.11) | 0.489 | 0.348 |
+| 256 | 0.000 | 1.64 (1.14) | 0.32 (1.12) | 0.20 (1.09) | 0.59 (1.11) | 0.489 | 0.348 |
+
+`dense`:
+
+| Bytes | Added error, m | Position, m | Heading, rad | Speed, m/s | Size, m | Class loss | Objectness loss |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 64 | 1.399 | 2.15 (1.03) | 0.32 (1.12) | 0.28 (1.19) | 0.61 (1.03) | 0.495 | 0.354 |
+| 80 | 0.715 | 1.79 (1.07) | 0.32 (1.13) | 0.22 (1.13) | 0.59 (1.09) | 0.490 | 0.350 |
+| 96 | 0.361 | 1.68 (1.10) | 0.32 (1.12) | 0.21 (1.10) | 0.59 (1.11) | 0.489 | 0.348 |
+| 112 | 0.179 | 1.65 (1.12) | 0.32 (1.12) | 0.20 (1.09) | 0.59 (1.11) | 0.489 | 0.348 |
+| 128 | 0.090 | 1.64 (1.13) | 0.32 (1.12) | 0.20 (1.09) | 0.59 (1.11) | 0.489 | 0.348 |
+| 144 | 0.045 | 1.64 (1.14) | 0.32 (1.12) | 0.20 (1.09) | 0.59 (1.11) | 0.489 | 0.348 |
+| 256 | 0.000 | 1.64 (1.14) | 0.32 (1.12) | 0.20 (1.09) | 0.59 (1.11) | 0.489 | 0.348 |
+
+A pole never sends a token with salience 0. If one does arrive, the head reads it as unused in at least
+99.5% of cases.

@@ -56,6 +56,23 @@ printing IR 17. I guessed that functions are often compiled again for literal ar
 Only less compiled code, or a shorter installation, can reach the aim. `make run` therefore installs without byte-compiling, since it imports few of the modules.
 That gained little: with two more dependencies and more kernels, a fresh clone on a busy machine again took 4 min 15 s, of which 52 s were the installation and 168 s the compilation.
 
+## A third look
+
+On two cores of an idle AMD EPYC VM, `make run` took 211, 232 and 224 s. The first run needed 5 s for the virtual environment, 29 s for pip, 5 s for imports,
+about 112 s for the jobs, **28 s on one core for the kernels that no job reached**, and 32 s to play the scenario. Those kernels had accumulated in coverage, the planner's feedback and takeovers.
+
+| Change | Own gain | Kept |
+|---|---|---|
+| The node's whole warm-up is a job too, and runs beside the pole's. Calibration has a job of its own, so that fusion ends earlier, and jobs run in their listed order. | The serial part falls from 28 s to 2 s, which should save half of the difference. It cannot grow again. | Yes |
+| No garbage collection in the jobs | 8% of the planner's job in simultaneous runs. Whole runs took 197, 280 and 237 s, the last two with steal, and the third was invalid. | No: fusion's job grew from 830 to 1,630 MB, and `serve --prepare` runs beside a node. |
+| No machine code or C wrappers for Numba's own helper functions, patched in the job only | None: 49.4 against 47.2 CPU-seconds | No |
+| Huge pages and a larger top pad for `malloc` | None: 47.6 against 47.2 | No |
+
+What remains is CPU time. Numba's lowering and LLVM take two thirds of it, in about 1,000 functions, and both cores are busy throughout.
+
+The final source was timed only on a busy VM, so the gain of a whole run is unmeasured. `make run` took 293 and 286 s there, and the second run was invalid.
+`make test` took 14 min 33 s: 82 s to install, 234 s to compile, 249 s for the unit tests and 307 s for those with a cluster, of which one failed after a timeout of 60 s.
+
 ## Restarts
 
 Importing and loading the kernels took 3.5 s on a busy machine, and now takes 2.1.
@@ -75,3 +92,9 @@ A node is then ready 2.6 to 3.1 s after its process starts, with three nodes sha
   with each change of a record's layout. The warm-up stays the only definition of what is needed.
 - **Patching Numba's code generator for the whole process.** It would also change the compilation of a
   user's encoder. `pipeline_class` confines the change to our kernels.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Pole agent
+
+`pip install deploy/pole` takes 355 MB of disk. The agent's first start compiles for about 45 s on one core.

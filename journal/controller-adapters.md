@@ -50,3 +50,23 @@ Zones from the map created three new ways to fail unsafely:
 - One mistyped detector number would make the controller refuse the whole request, at once and without a restart. New groups go into a request of their own.
 
 The SDSM radius of a pedestrian was first written in centimetres, like a vehicle's size. J2735's definition says decimetres.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Cost
+
+| Controller | Share of a core |
+|---|---|
+| Three zones in its file | 0.41 to 0.49% |
+| The twelve zones of `examples/map.geojson`, and priority | 0.61 to 0.72% |
+| The same with `--log` | 1.09 to 1.17% |
+
+These are three or more runs with 30 mock controllers on one intersection's results, on two cores that also ran the cluster.
+One process had written to 200 mock controllers after 2.4 s, and to 2,000 after 8.2 s in 157 MB. With 2,000 it placed only fail-safe calls, so such a site needs `--shard`.
+`polefuse mqtt` took 3% of a core for one intersection, and 12% for ten.
+
+### Controllers
+
+`python -m benchmarks.controllers` drives 200 mock NTCIP controllers from one process, with a standby. In
+two runs, the primary used 87% of a core and 99 MB. After it was killed, the standby had
+written to every controller within 0.61 s.

@@ -55,3 +55,20 @@ frames. One shared stream would save more connections, but the windows can show 
 The overview stayed green for 6 s after a pause, because a status counted until two 3 s timeouts had
 passed. It now counts until a request has had no response headers for 0.9 s. A limit on the whole
 response would make a large status on a slow link look like a failed node.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Dashboard
+
+`python -m tests.dashboard.measure_timings` measured these times in headless Chromium without a GPU on 4 cores of a busy
+32-core AMD EPYC VM, which also run the cluster.
+The large site repeats one real sector's topology and status 540 times, so that column
+measures the browser and not the nodes.
+
+| | 25 intersections | 13,500 intersections |
+|---|---|---|
+| Open, to the first result and ranking | 0.9 s | 2.6 s |
+| Select an intersection | 84 ms | 474 ms |
+| Open saved frames | 50 ms | 112 ms |
+| Map zoom, frames per second (longest frame) | 60 (33 ms) | 33 (317 ms) |
+| Main thread use while live | 20% | 45% |

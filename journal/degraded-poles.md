@@ -51,7 +51,7 @@ One failure remains. After all four poles of an intersection had sent random byt
 the fitted networks left them "corrected" by 6° to 9°. With a single real object in view they then
 agreed in two pairs, and the object was published twice. All four were reported as misaligned.
 
-The cost in accuracy is in `docs/internals/fusion.md`.
+The cost in accuracy is in `docs/design/fusion.md`.
 
 ## Fewer dense tokens slowed the repetition test
 

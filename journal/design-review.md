@@ -185,7 +185,7 @@ that the new tests left out.
 | The economy plan mode was allowed at binding budgets | Accuracy fell from 98.2 to 91.4 with `compact` at 0.7 Mbit/s, and from 98.4 to 88.4 with `dense` at 5 | Each cheaper mode requires a minimum share of tokens per pole |
 | Owner-only routing began when the owner lost one link | When it then died, three frames had no tokens and one abstained | Fixed, with a test |
 | History recovery counted the summaries of nodes that were not members | Reading | Only members count |
-| Founding relies on nobody editing `founders` by hand, which nothing enforced or stated | Reading | Listed among the [assumptions](../docs/internals/replication.md) |
+| Founding relies on nobody editing `founders` by hand, which nothing enforced or stated | Reading | Listed among the [assumptions](../src/polefuse/replication/__init__.py) |
 | Regression seed 7399123 no longer reached its bug | It passed with the bug planted | A scripted test, which fails with the bug planted |
 | A route's lifetime was counted from its first failure, so a second one made every subscription request its route at once | Reading | It is counted from the end of the stream |
 | Parity packets, double repeats and spacing had lost, but were installed | | Removed from the package |

@@ -63,3 +63,39 @@ pedestrian zone therefore calls too.
 I also reduced the distance within which a `pedestrian` box belongs to a `cyclist` from 0.6 to 0.4 m, to list such a
 person again. That was wrong: a rider's two noisy boxes then gave an extra object in 17 of 208 results, against none.
 The distance is 0.6 m again.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Measured errors
+
+One pole sees simulated, signalized traffic without conflicts, with the bundle `detections`. Each row differs from
+the first only in what it names. Errors are per 100 road users within 38 m, at a score of 0.5, once a road user has been in
+view for 0.5 s, two images and the latency. `python -m benchmarks.sensor_requirements` repeats the measurement, with
+four seeds of 30 s.
+
+| Sensor | Missed | False | Over 1.5 m off | False alarms, in results |
+|---|--:|--:|--:|--:|
+| 10 Hz, 0.1 m, no latency | 0.00 | 0.00 | 0.00 | 0 |
+| 5 Hz | 0.00 | 0.00 | 0.00 | 0 |
+| 3 Hz | 0.00 | 0.00 | 0.00 | 0 |
+| 2 Hz | 0.00 | 0.00 | 0.12 | 0 |
+| 0.3 m of scatter | 0.00 | 0.00 | 0.00 | 0 |
+| 0.5 m of scatter | 0.00 | 0.00 | 0.01 | 0 |
+| 0.7 m of scatter | 0.00 | 0.00 | 0.05 | 0 |
+| 0.25 s of latency | 0.00 | 0.00 | 0.01 | 0 |
+| 0.45 s of latency | 0.00 | 0.00 | 0.11 | 0 |
+| 5 Hz, 0.3 m, 0.25 s | 0.00 | 0.00 | 0.19 | 0 |
+| 2 Hz, 0.5 m, 0.35 s | 0.39 | 0.26 | 6.14 | 0 |
+| Two cameras, 0.5 m | 0.00 | 0.00 | 0.03 | 0 |
+
+These objects are established and matched within 3 m. A slow, noisy or late sensor costs more in the first second of a track, and
+in alarms, which depend on a velocity.
+
+### Limits that the sensors force
+
+Errors that are not shown to be forced are known issues.
+
+| Condition | Measured | Reference or bound | Test |
+|---|---|---|---|
+| The smallest budgets, with tokens of 2 bytes | The variance of a heading is up to three times too large | The error of a 2-byte heading depends on the lanes' directions, and differs 2.8-fold between two worlds, so no variance fits both | `test_no_variance_of_the_shortest_heading_code_fits_both_worlds` |
+| One camera at 3 Hz, with 0.5 m of scatter and 0.2 s of latency, sees each approach | 3.0% of the road users are over 1.5 m off | 3.4% with that filter at its best tuning | `test_noisy_detections_at_3_hz_cause_no_alarm_and_only_the_errors_of_a_reference_filter` |

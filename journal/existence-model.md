@@ -13,7 +13,7 @@ log-odds over −0.2, the prior of 1.67 included, counted towards confirmation. 
 |---|---|
 | Remove the votes only | Field seeds 1 and 2: 19.1 and 18.8 false become 0.39 and 0.43, and accuracy 95.7 and 97.3 becomes 96.3 and 97.7. It leaves detections, whose scores have no known meaning, without a way to confirm a waiting person. |
 | Keep the five sets of rules beside a model | Switching each off changed the scenes' error by at most 0.05 points, so they were deleted. |
-| A model for detections that learns each sensor, and the slot network with a lower bound for feature tokens | Chosen. [The equations](../docs/internals/fusion.md#existence-and-class) |
+| A model for detections that learns each sensor, and the slot network with a lower bound for feature tokens | Chosen. [The equations](../docs/design/fusion.md#existence) |
 
 ## Results
 

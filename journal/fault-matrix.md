@@ -131,3 +131,31 @@ After the fix above, 52 cases ran again, including those ten. Six restarts faile
 second time. We did not repeat them with the nodes on cores of their own, so the shared cores are the likely
 cause and not a proven one. A restart after 50 ms is also faster than a real one, since the replacement
 process has already loaded its kernels: its start coincides with the takeovers.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### The fault matrix
+
+All 138 runs of this smaller pass of the fault matrix succeeded. It takes about four minutes on 16 cores with `--shard`.
+
+```sh
+python -m benchmarks.fault_matrix --output runs/faults --seed 92000 --instants 3 --steady-s 0 \
+    --intersections 12 --sector-size 6
+```
+
+| Group | Bundle | Faults | Late results | Most blank frames | Slowest result |
+|---|---|--:|--:|--:|--:|
+| `single` | `compact` | 132 | 0 | 0 | 167 ms |
+| `single` | `dense` | 132 | 0 | 0 | 175 ms |
+| `client` | Both | 10 | 0 | 0 | 140 ms |
+| `site` | Both | 14 | 0 | 0 | 139 ms |
+
+A 2 s failure of several nodes blanked a sector for at most 29 frames.
+
+These results have three limits:
+
+- Virtual time does not model workers that compete for a core. The audit and
+  performance have the results with real processes.
+- The default size and `--clock real` have not been run on this version.
+- Links that add 110 ms exceed the distance limit, and that case can fail. With
+  `--seed 91000 --instants 6 --sector-size 4` in the command above, one frame took 288 ms.

@@ -1,6 +1,6 @@
 # Which known issues belong in the fault model
 
-A known issue may become a limit in [the fault model](../docs/concepts/fault-model.md) only if no node could distinguish it from a run in which the same behaviour is required.
+A known issue may become a limit in [the fault model](../docs/design/fault-model.md) only if no node could distinguish it from a run in which the same behaviour is required.
 Each entry gives those two runs, and what the argument does not show.
 
 ## `power_failure`: the gap reads as lost
@@ -80,3 +80,40 @@ See [the plans' settings](plans-name-their-settings.md).
 ## `lower_retention`, `expires`, `expiry_boundary`
 
 These broke only a promise that [has been withdrawn](retention-at-least.md).
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+#### The last result
+
+Each of the two votes on a delivered result normally proves it, because the proposer writes its vote only after its peer's. The proposer's vote is no proof in these cases:
+
+- It measures a round trip of over 24 ms to a member, or its worker is over 44% busy. It must then write at once, to meet the deadline.
+- The frame was captured within 1.5 s of the proposer's own start.
+- A member is declared destroyed and not yet replaced.
+
+If the members then restart before the next frame's vote, the result reads as 503 while the other voter is down, and as 410 if that voter's disk is lost. It returns with that disk.
+This affects the last delivered frame, and any that was delivered within a round trip before it. A vote without a proof is identical to a proposal that lost to a takeover
+which a rolled-back member has forgotten, so serving it could give a frame two outcomes.
+
+#### Site changes
+
+After several failures, two members can serve without knowing a site change: one has missed it
+and the other has lost its disk, or a restart has interrupted it. They use the previous settings until they reach the third member,
+and then pause for 1 to 4 s. A lower budget applies as soon as they have the site file.
+
+### What a restore can lose
+
+A restore starts a new generation from the data that the running nodes hold. It loses:
+
+- The frames after the newest backup. If only one of a sector's disks remains, that can include its last result.
+- The site changes and revocations that no running node, host directory or site directory knows. The command therefore
+  needs either new credentials, or your statement that the listed ones are current.
+
+Nodes refuse the directories and peers of another generation. `polefuse import-volume` adds a late volume's results where frames read as lost.
+Nodes that missed the restore and reach no restored one cannot tell that from a partition. They keep serving whoever has the old credentials, and two members
+of a sector do so as a separate site, so keep such nodes stopped. After new credentials, they cannot authenticate a restored node either. A node that finds only peers
+with an unknown authority stops serving. One that still has a trusted peer does not, or anybody at a failed node's address could stop a site.
+
+A revocation outlives the loss or rollback of all data volumes, because each node's host directory has it too. If all running machines are reverted
+together with that directory, they serve the credentials of that time until they reach a node that was not, and `polefuse status` reports it. A node without its host directory
+cannot tell its data from a snapshot, so site changes other than revocations then need the answers of both its peers.

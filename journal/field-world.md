@@ -94,3 +94,81 @@ The following were left as they are.
   hazards rather than removing them.
 - A jaywalker keeps one crossing line, but the line is random per seed, so fitted weights cannot
   memorize it.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Accuracy
+
+`python -m benchmarks.fusion_accuracy --seeds 2101 2102 2103` produces the next three tables in about 8
+minutes on 6 cores. Each row pools three runs of 50 intersections and 30 s on the virtual clock, with
+`compact` at 20 Mbit/s unless it says otherwise. `--networks-off` scores the filter alone.
+Records and reports defines the columns. One set of weights serves every row. Only the three field rows with `compact`
+in the first table were measured with the current kernels.
+
+| Case | Accuracy | Worst seed | mAP at 0.5 m | Hazard AP | Conflict recall | Alarm precision | False alarms per intersection-hour | Truth in the 95% ellipse | Missed, false and misclassified per 100 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| Standard | 98.3 | 97.5 | 97.0 | 95.4 | 97.2% | 92.8% | 11.2 | 98.0% | 0.07, 0.22, 0.15 |
+| Standard, sorted tokens | 98.3 | 97.5 | 97.0 | 95.2 | 97.2% | 92.3% | 12.0 | 98.0% | 0.08, 0.22, 0.15 |
+| Standard, shuffled tokens | 98.4 | 98.0 | 97.0 | 95.8 | 97.9% | 94.2% | 8.8 | 98.0% | 0.07, 0.21, 0.15 |
+| Standard, `dense` | 98.1 | 97.5 | 95.2 | 95.0 | 98.6% | 92.3% | 12.0 | 98.5% | 0.22, 0.19, 0.16 |
+| Field | 96.7 | 96.4 | 77.7 | 90.1 | 87.1% | 90.6% | 30.4 | 94.9% | 0.23, 0.71, 0.03 |
+| Field, `dense` | 96.0 | 95.7 | 73.3 | 88.7 | 86.5% | 87.5% | 40.8 | 96.5% | 0.63, 1.15, 0.04 |
+| Field, 1 Mbit/s | 96.5 | 96.1 | 75.8 | 90.0 | 85.6% | 90.2% | 30.4 | 95.6% | 0.30, 0.69, 0.04 |
+| Field, 0.25 Mbit/s | 93.1 | 92.6 | 64.6 | 82.8 | 80.4% | 83.1% | 53.6 | 96.3% | 1.80, 1.89, 0.05 |
+
+The simulator draws other appearance values for each token order, which causes the small differences
+between the first three rows.
+
+With release 0.2.0 and without the networks, seed 701 scores 88 in the standard world
+and 79 to 82 in the field world, with 300 to 2,100 false alarms per intersection-hour. `python benchmarks/plain_tracker.py field`
+tunes a plain tracker that gets every token, which scores 71 and 73 on two other seeds.
+
+Most of the field world's false alarms are between real road users, and four in ten pass within 0.3 m or would touch half a second beyond the horizon.
+In the replay loop, a `false_alarm_cost` of 1.5 finds 90% of the conflicts with 37 false alarms per intersection-hour, and one of 10 finds 77% with 5.
+[The journal](one-hazard-model.md) has the method, and what exact states would reach.
+
+The next table changes one property of the field world's sensors. Fitting included the first three
+cases and narrow cameras. The latency, the noise and the false candidates exceed the fitted ranges,
+and no fitted sensor was slower than 10 images a second.
+
+| Case | Accuracy | Worst seed | mAP at 0.5 m | Hazard AP | Conflict recall | Alarm precision | False alarms per intersection-hour | Truth in the 95% ellipse | Missed, false and misclassified per 100 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| Separate camera and radar tokens | 96.6 | 96.4 | 77.9 | 90.4 | 87.4% | 91.2% | 28.0 | 95.8% | 0.30, 1.14, 0.05 |
+| Night | 95.7 | 95.4 | 76.1 | 88.7 | 86.5% | 90.4% | 30.4 | 95.6% | 0.43, 0.49, 0.16 |
+| No latency | 96.5 | 95.7 | 72.3 | 89.7 | 87.4% | 89.5% | 34.4 | 95.1% | 0.20, 0.71, 0.04 |
+| Latency of 100 to 150 ms | 94.0 | 93.7 | 57.4 | 87.0 | 86.2% | 89.9% | 32.0 | 93.1% | 0.20, 0.63, 0.03 |
+| Twice the position noise | 92.3 | 92.0 | 47.1 | 82.5 | 79.8% | 88.5% | 34.4 | 93.5% | 1.33, 2.10, 0.06 |
+| 20 lasting false candidates per pole | 96.4 | 95.9 | 77.5 | 89.5 | 86.2% | 90.0% | 32.0 | 95.0% | 0.25, 1.54, 0.04 |
+| Cameras see 120 degrees | 91.6 | 91.0 | 55.8 | 81.1 | 79.2% | 86.5% | 40.8 | 94.5% | 2.28, 1.64, 0.12 |
+| 7 images a second | 96.4 | 96.3 | 76.8 | 89.6 | 87.4% | 89.7% | 33.6 | 95.3% | 0.24, 0.89, 0.03 |
+| 4 images a second | 95.4 | 95.1 | 76.0 | 86.5 | 85.3% | 86.4% | 44.0 | 95.6% | 0.32, 1.43, 0.02 |
+
+### Accuracy with fewer poles
+
+In these runs of the field world, a quarter of the poles fail at the first scored frame. The largest
+loss against the same seed without the fault was 2.7 points. `benchmarks/pole_cuts.py` covers more
+conditions.
+
+| Case | Accuracy | Worst seed | mAP at 0.5 m | Hazard AP | Conflict recall | Alarm precision | False alarms per intersection-hour | Truth in the 95% ellipse | Missed, false and misclassified per 100 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| One per intersection | 95.5 | 95.1 | 69.2 | 87.5 | 83.6% | 88.4% | 36.0 | 95.0% | 0.63, 0.99, 0.05 |
+| At random | 94.2 | 94.1 | 67.2 | 84.7 | 83.3% | 87.1% | 40.8 | 94.8% | 0.92, 1.04, 0.03 |
+
+Intersections that lose all their poles abstain, so losing a quarter of the intersections costs about
+a quarter of the site's accuracy.
+
+### Traffic from another simulator
+
+One minute of the Bologna scenario from DLR-TS/sumo-scenarios (EPL-2.0) has 13 intersections. It was
+converted as in Replaying your own traffic, and played with the standard sensors and seeds 701
+to 703. Nothing was fitted on it, but its errors prompted the crowds, the smaller pedestrians and the
+near misses in the fitting traffic. These figures were measured with release 0.2.0.
+
+| Accuracy | mAP | mAP at 0.5 m | Hazard AP | Conflict recall | Alarm precision | False alarms per intersection-hour |
+|--:|--:|--:|--:|--:|--:|--:|
+| 89.3 | 97.3 | 89.9 | 70.8 | 85.2% | 79.6% | 559 |
+
+By seed, accuracy ranged from 87.8 to 90.5, and another seed has given an mAP of 92.2. Hazards are much weaker here
+than on generated traffic.
+Most are between a vehicle and a pedestrian in a dense crowd. Model measurements has the
+results on real cameras.

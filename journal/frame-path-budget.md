@@ -124,3 +124,50 @@ and the per-frame costs of the other two remain.
 | The same with 60% of one node's CPU time taken | 300: nothing late, 25 abstains. 200: nothing late, and 300, 0 and 0 abstains. |
 
 We did not record when those abstains came. At 200, 0.3.0 had 351 in one run, all in its first 2.3 s, and none in an invalid one.
+
+## Release 0.4.0
+
+`595a961e` alternated with 0.3.0 on a 32-core AMD EPYC VM that ran nothing else, with seeds 71401 to 71403. Three runs played at a time, on 12, 12 and 8 cores, and both releases shared their streams.
+The CPU time is that of the nodes' process groups during 15 s. All 36 runs were valid, and none had a late result. The VM's cores waited 23 s for the host in the first round of 0.3.0, and under 2 s in the others.
+
+| ms per result | 0.3.0 | 0.4.0 | Ratio | Median latency, ms |
+|---|---|---|---|---|
+| `compact` | 0.662, 0.588, 0.523 | 0.437, 0.402, 0.404 | 0.66, 0.68, 0.77 | 50-54, then 54-55 |
+| `compact`, TLS | 0.583, 0.557, 0.502 | 0.414, 0.388, 0.409 | 0.71, 0.70, 0.81 | 50-52, then 53-55 |
+| `dense` | 0.681, 0.604, 0.554 | 0.473, 0.430, 0.430 | 0.69, 0.71, 0.78 | 77-81, then 84-86 |
+| `dense`, TLS | 0.603, 0.583, 0.519 | 0.437, 0.416, 0.429 | 0.72, 0.71, 0.83 | 76-78, then 84-85 |
+| `detections`, TLS, 100 intersections | 0.690, 0.627, 0.566 | 0.561, 0.538, 0.567 | 0.81, 0.86, 1.00 | 49-55, then 61-64 |
+| Every pole cut, TLS | 0.674, 0.650, 0.632 | 0.181, 0.184, 0.203 | 0.27, 0.28, 0.32 | 128-129 |
+
+**Half is missed.** The runs without TLS came first in each round, beside the loading of the recording, which is probably why they are no cheaper. An idle sector takes 0.44 to 0.50 of a working one.
+On the simulated detections, accuracy fell from 81 to 70; that recording has no headings or sizes, and much clutter. We did not find the cause.
+
+| Change | Its own gain |
+|---|---|
+| [Shards](shards.md) of two sectors | 0.564 to 0.433 ms per result. Upgraded sites do not get it. |
+| [Huge pages, ciphers and the like](per-result-work.md), and [cheaper fusion](fusion-cpu.md) | See those entries |
+| [A prepared standby](first-takeover.md) | 10 to 20 ms of a first takeover, and nothing per result |
+| [Announcements with the balancer's reports, and smaller snapshots](packets.md) | Under 1% each, estimated from their counts |
+| Packed streams, which are an option | About 3%, from the profile below |
+
+The last three leave the ratio where it was before them, at 0.64 to 0.77, within the spread of the rounds.
+
+### The remaining distance
+
+A signal handler sampled the workers' Python stacks every 250 µs of their CPU time, with TLS and two shards of 50 intersections on a busy Xeon VM. The shares are scaled to 0.40 ms.
+`py-spy --gil` had given fusion 4%, because kernels release the GIL. The limits are those of [per-result-work.md](per-result-work.md) and [where-the-time-goes.md](where-the-time-goes.md).
+
+| Part | Share | ms per result | Limit |
+|---|--:|--:|--:|
+| Fusion and calibration | 28% | 0.11 | 0.08, a target |
+| Decoding, coverage, packing and the plan | 14% | 0.055 | 0.02 |
+| Reading and authenticating uploads; grants | 12% | 0.05 | 0.02 |
+| Peer transport | 9% | 0.035 | 0.012 |
+| Publishing | 6% | 0.025 | 0.01 |
+| The register, votes, decisions, timers and checks | 22% | 0.09 | 0.01 |
+| The subscribers' rereads, and the event loop | 9% | 0.035 | |
+| Total | 100% | 0.40 | 0.15 |
+
+That is 2.7 times the limit. Outside fusion and the decoder, no line has over 2%. A site of one intersection takes 18 to 20 ms per frame on that VM, so over a third of a shard's cost is fixed:
+about a dozen wake-ups with [cold caches](cold-interpreter.md). Only larger shards divide that. Shards of three take 6 to 15% less, and were rejected for their late first takeover, which
+should be measured again now that a standby is prepared.

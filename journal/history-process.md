@@ -39,7 +39,7 @@ therefore sends verified entries, which also converts segments of storage format
 
 ## Measurements
 
-All ran on a shared machine with a load average above 30. docs/internals/storage.md has the copy rates. A copy takes
+All ran on a shared machine with a load average above 30. src/polefuse/replication/history/__init__.py has the copy rates. A copy takes
 7.3 to 10.4 ms of CPU time per MB for both ends together, hence the 200 MB/s per core that the pacer first assumed
 for one end. A scrub takes 1.0 to 2.7 ms per MB.
 

@@ -49,3 +49,12 @@ lines, one of them 7 m too far ahead. Eleven minutes gave all 16, 0.1 to 0.5 m b
 
 It is a page of its own, in SVG, where the browser finds the clicked shape. It has no aerial image, since the page may load nothing from other hosts; the trails of the traffic show the lanes.
 A zone must light up before it is saved, so the page repeats the adapter's test of class, speed, direction and overlap in JavaScript. Asking a node for that ten times a second would put geometry on the frame path.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### The map
+
+The 32 features of `examples/map.geojson` take 8.5 KB. On three local nodes with 200 such intersections, `map set` took 2.3 s and `map get` 0.4 s. Saving one through the API took 0.6 to 0.7 s.
+`map check` needs 6 ms of CPU time for each intersection, with 200 as with 2,000. `map propose` took 2.5 s for ten intersections with five minutes of traffic, and 2.7 s for one with two.
+For 13,500, validation takes 67 s of CPU time and 360 MB, and the configuration grows by 22 KB, or 0.3%.
+A worker needs 0.6 ms to verify and split one sector's file. No running site of that size was tried.

@@ -41,10 +41,27 @@ detector, and the manual lists the failure as a limit. The splines match this en
 | Both of the last two | 0.35 | 0.20 |
 | Both, 20,000 steps | 0.32 | 0.19 |
 
-The default is both, with 12,000 steps. End-to-end figures are in docs/operating/models.md.
+The default is both, with 12,000 steps. End-to-end figures are in docs/connect/encoders.md.
 
 With the dense objective, principal components of the raw token added 0.96 m at 9 bits a value,
 because the inverse of tanh amplifies errors near saturation. The transform now follows the splines.
 
 The network's heading error, 0.25 rad, is below the sensor's 0.30: it has learned lane directions from
 position. The linear head has such priors regressed out; the network does not.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### A nonlinear encoder
+
+`model.encoder = "nonlinear"` selects a second simulated encoder: 96 values, position in log-polar
+form, and a tanh output. `python benchmarks/nonlinear_encoder.py --intersections 25 --duration-s 20`
+fits it with default options and compares on-time accuracy in the standard world.
+
+| Mbit/s | Seed | Built-in | Nonlinear | Difference |
+|--:|--:|--:|--:|--:|
+| 20 | 11 | 97.2 | 96.4 | -0.8 |
+| 20 | 12 | 97.5 | 96.6 | -0.9 |
+| 20 | 13 | 98.0 | 97.6 | -0.4 |
+| 0.5 | 11 | 95.5 | 96.5 | +1.0 |
+| 0.5 | 12 | 96.8 | 95.2 | -1.6 |
+| 0.5 | 13 | 97.5 | 96.6 | -0.9 |

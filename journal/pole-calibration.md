@@ -10,7 +10,7 @@ measurements. One pole in four surveyed wrongly by 15°, 90° or 3 m, or lagging
 
 Comparing tokens with fused objects was rejected on paper: when all poles are wrong, each has its own
 duplicate objects and agrees with them. Tokens are compared with other poles' tokens instead, and
-one estimate covers all poles of an intersection. `docs/internals/calibration.md` describes the result.
+one estimate covers all poles of an intersection. `src/polefuse/fusion/calibration/__init__.py` describes the result.
 
 ## What was tried
 

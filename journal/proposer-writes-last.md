@@ -39,7 +39,7 @@ A volume of 0.1.0 has no proofs, so its last 11 frames were not imported. `impor
 ## Failures on further seeds
 
 With this change, 2,000 schedules of each kind passed from seed 121000000. After the [load controller](load-controller.md), 5 of 6,000 failed from seed 131000000, so that
-first pass was partly luck: four of the five also fail without the controller. None changes an outcome. They are expected failures, and no fix has been tried.
+first pass was partly luck: four of the five also fail without the controller. None changes an outcome. [A later entry](votes-without-proofs.md) has their causes and fixes.
 
 | Schedule | Faults | Violation | Before this change |
 |---|---|---|---|

@@ -121,3 +121,29 @@ changes before looks 3 and 4 were made because of the preceding look, so the las
 
 - **Drift that the fit cannot foresee.** In the synthetic recording, one sensor of four has a negative
   latency. When all four were then moved by 0.15 s, the ellipses held 87% of the truth.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### A real recording
+
+PETS 2009 S2.L1 (Ferryman and Shahrokni, University of Reading) shows pedestrians in seven cameras at
+7 Hz. The detections are from EPFL's mot3d, and the truth is by Anton Milan. The bundle was fitted on the
+first 57 s and scored on the next 57 s, on the virtual clock with the default radio. Ranges cover three
+radio seeds. `python benchmarks/recording.py FIT TEST [--poles 3,4,5,6]` repeats the measurement. With
+compiled kernels, the fit took 21 to 31 s on one core. The first fit after an install also compiles
+them, and took 120 s on a busy machine.
+
+| | Seven cameras: AP at 0.5 m | AP at 1 m | Inside the 95% ellipse | Four corner cameras: AP at 0.5 m | AP at 1 m | Inside the 95% ellipse |
+|---|--:|--:|--:|--:|--:|--:|
+| polefuse, fitted | 91.0 (one seed) | 99.9 | 94.7% | 78.2 to 79.4 | 96.4 to 96.6 | 90.3 to 92.6% |
+| Calibrated plain tracker | 93.8 | 100.0 | | 77.1 | 96.0 | |
+| Best single pole | 97.5 | 99.8 | | 57.2 | 75.2 | |
+| Plain tracker, tuned by the fit | 83.8 | 98.8 | | 58.8 | 92.5 | |
+| polefuse with `detections`, not fitted | 80.0 (one seed) | 99.1 | 97% | 55.5 | 93.8 | 92% |
+| Plain tracker, not tuned | 77.8 | 99.5 | | 58.0 | 94.9 | |
+
+With seven cameras, the fit cuts false objects from 31 to 2 per 100, at the cost of some AP at 0.5 m. Without a fit, the plain tracker has
+the higher AP at 1 m. The four-camera columns and the unfitted ellipse were measured with an earlier version. The truth was annotated in the view of the best single camera, which favours
+that camera. The corner cameras' clocks drift by up to 0.35 s between the halves. Several rules of the fit
+were [chosen after scores on the second half were seen](recordings.md), so that half is not an
+untouched test.

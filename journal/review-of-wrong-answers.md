@@ -128,3 +128,29 @@ A recorder kept what every node streamed, and compared the rereads byte for byte
 | New credentials, and late volumes | A restore without one node, its return, and an import of three volumes, twice | That node's first answer to an old token was 503. The import brought back every delivered result. |
 | Retention is "at least" | 15 s, across a restart of all nodes and with a stale node alone, once | Nothing expired early or came back with other bytes. |
 | Calls continue | A waiting pedestrian whom each of four poles detects in 70% of the images; 12 node kills and four restarts of all | The call never dropped. |
+
+## Third review
+
+Another model, which wrote none of the fixes, judged the rows of release 0.4.0 at 595a961e, and compared new seeds with 8e5d2e8b. No person has reviewed this.
+
+| Verdict | Rows | Evidence |
+|---|---|---|
+| Fixed | `decoded_variances`, the shared view of `dozen_tokens` | The old assertions hold, and `test_codec.py` is stricter. New seeds were not tried. |
+| Said in a field, with the safe side | `frozen_still_street` | A camera without noise gives the input of a frozen one. It is now blind after 9 s, so its zones call. The price is constant calls on a still street, and no physical camera was tried. |
+| Said in a field, with the safe side | The blind zone without a call for 300 s | Unknown coverage now calls at once. Nine reproductions and the corridor set the old delay, since their empty zones would call. |
+| Fixed for the ranking only | `faint_jaywalker` | The old assertion holds. Only 13 of 28 such conflicts are listed, which has [failed attempts](counts-and-conflicts.md#poorly-seen-pedestrians). It stands as a limit, with no test and no bound. |
+| Open, reduced | `near_corner_of_long` | On seeds 4811 to 4826, 2 scenes exceed the test's limits, down from 5. Seed 4815 is unchanged, with 338 false and 288 missed of 2,018. Seed 4812 is a regression, from 1 error to 109 false and 210 misplaced of 2,310. |
+| Open, reduced | `mirrored_headings` | Its test checked only the last frame. On six new seeds, the car faces backwards for 1.1 to 4.8 s, and at 1.5 m/s for over 7 s. |
+| Open, reduced | `always_mislabels` | On seeds 4811 to 4890, 6 of 7,360 results list the pedestrian twice, down from 20. |
+| Open, reduced | `adjacent_pedestrians` | It is fixed where fields of view are declared. Otherwise no field says so, and the [remaining idea](last-wrong-answers.md#adjacent-pedestrians) was not tried. |
+| Open, with a new failed attempt | `nine_of_ten`, `misses_and_clutter`, `behind_a_camera`, `behind_a_bus` | [Attempts](last-wrong-answers.md). That for `behind_a_bus` ran on recorded results, and not on the test's scene. |
+| Open, with only the earlier attempts | `occluded_street`, `latency_that`, `late_takeover`, `common_heading_error`, the other cases of `dozen_tokens` | The [second review](#second-review) links them. |
+
+Thirteen rows remain, and none has one of the three endings. Each has an attempt in the journal. The first three of the reduced rows had been recorded as fixed, because their old seeds passed.
+
+### Cases that had become expected failures
+
+| Commit | Did it hide more than its row stated? |
+|---|---|
+| 85b19183, the shared view | No, but the case that still passed was luck. Five of nine budgets from 0.011 to 0.025 Mbit/s had needless flags, in up to 57 of 200 results. The cause was an excluded correct pole, which the row did not say. |
+| b0f72925 and 8e5d2e8b, the near corner | **Yes.** The row said one heading in 1,377, and only with bounds checks. In the ordinary build, 4 of seeds 0 to 9 failed, with up to 8% false objects and false alarms, in results without a flag. |

@@ -1,7 +1,7 @@
 # Running on separate machines
 
 The virtual clock and loopback both hide what a packet, a wake-up and an fsync cost on a small VM.
-[docs/results/performance.md](../docs/results/performance.md#separate-machines) has the last runs; the others are here.
+[docs/measurements/performance.md](../docs/measurements/performance.md#separate-machines) has the last runs; the others are here.
 
 | Three 2-core servers, MTU 1,500 | Result |
 |---|---|
@@ -196,3 +196,128 @@ These runs do not clear the failures on separate machines. Steal was at most 2%,
 A first `dense` run was abandoned. The runner did not end a delay for 40 s, so later faults overlapped. It now stops if a fault would start late.
 
 The audit seeds 930001 (`gray`) and 930035 (`slow-sensors`) both passed, on four cores each at a load average of 40. Their slowest results took 168 and 162 ms.
+
+## Three 2-core servers with shards
+
+Question: on loopback one core now serves 150 intersections through a kill, so three 2-core servers should hold 500. Loopback has no
+packet cost, no steal and one shared disk, so only separate machines can say whether they do, and what uses the time if they do not.
+Three sets of servers, with 300, 400 and 500 intersections, play the 46 faults at the same time.
+
+These runs used `8e5d2e8b`, seed 42301, the full load generator and shared streams. All three are **invalid**, because some load machines lagged. Nothing was lost, differed or exceeded a budget.
+
+| Intersections | Late or missing | `overload` and `failover` abstains | Mean steal of the three servers | Load machines that lagged | Highest lag of the poles at p99 |
+|---|--:|--:|---|---|--:|
+| 300 | 4,225 of 1.44 million | 825 | 1, 9, 3% | 1 of 3 | 52 ms |
+| 400 | 6,083 of 1.92 million | 5,626 | 22, 3, 4% | 1 of 4 | 121 ms |
+| 500 | 205,745 of 2.4 million | 699,236 | 7, 42, 29% | 3 of 5 | 275 ms |
+
+**The cause is a slow survivor, and not the packets.** At 300, 95% of the late frames came in one power loss, during which a survivor had 60 to 70% steal. At 400, 90% came in four faults,
+during each of which a survivor had 35 to 58%, while the other survivor still had idle time. Steal rose and fell within 2 to 3 s. Without a fault, the servers with 400 were 48% idle:
+polefuse used 0.6 of their two cores, and the tunnel 0.3, for 9.4 packets per result in all. So the packets add half to the cost, and bursts of steal take the rest of the reserve.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Separate machines
+
+These runs use `polefuse simulate` on shared AMD EPYC VMs with Debian's
+Python 3.11, with 15% radio loss and bus herds in the first 40 s. Traffic crosses a user-space tunnel that costs a server
+about 33 µs per packet, or a third of its busy time. The VMs differ in speed by up to 2 times, and each row is one run.
+[The journal](separate-machines.md) has the earlier runs. No run had a conflict, an overrun, a lost result
+or a differing reread.
+
+Each intersection has its own subscriber, except in the rows marked *packed*, where each sector has one packed stream.
+Late includes outcomes that were never streamed, and the abstains exclude `no_evidence`. Steal is the highest average of
+any server, from samples that cover part of the run. The median, and the lag at its 99th percentile, are
+the highest of any load machine. An asterisk
+marks a run in which one or two load machines lagged enough to make their reports invalid.
+
+#### Three 2-core servers
+
+The MTU is 1,500. These runs last 480 s, and play 46 faults, one at a time.
+
+| Intersections | Late | Abstains | Median, slowest | Accuracy | Steal | Lag |
+|---|---|---|---|---|---|---|
+| 200 | 0 of 960,000 | 0 | 63, 233 ms | 98.0 | 4% | 15 ms |
+| 200, field world | 25 of 960,000 | 125 | 64, 258 ms | 94.2 | 9% | 12 ms |
+| 200, `dense` | 394 of 960,000 | 1,382 | 95, 429 ms | 96.7 | 5% | 17 ms |
+| 300 | 0.7% | 2.8% | 145, 614 ms | 90.9 | 2% | 382 ms\* |
+| 400, `dense`, packed | 2.7% | 8.4% | 105, 737 ms | 84.8 | 6% | 27 ms\* |
+| 500, packed | 4.0% | 18% | 87, 1,088 ms | 77.4 | 5% | 13 ms |
+
+Two more runs had 200 intersections for 150 s, and one server lost power after 20 s.
+
+| The two survivors | Late | Abstains | Median, slowest | Accuracy | Steal | Lag |
+|---|---|---|---|---|---|---|
+| They lose 1% of the packets between them | 125 of 300,000 | 75 | 71, 320 ms | 98.0 | Not recorded for one | 23 ms |
+| One loses a third of its CPU time | 99 of 300,000 | 375 | 69, 279 ms | 97.8 | 3% | 13 ms |
+
+In the first row, 100 of the late results coincided with a vote that took 149 ms to write. The targets were no late result
+at 500 intersections, at 400 with `dense` and in these two runs, and a slowest result of 180 ms at 200. All are missed.
+
+#### 8-core servers in three zones
+
+The zones are 10 ms apart, and the MTU is 60,000. One zone loses power for 20 to 70 s, and one of its servers returns with
+an empty disk. A sector's budget is changed during each run, and every node's status is polled every 2 s.
+
+| Intersections | Cores | Duration | Late | Abstains | Median, slowest | Accuracy | Steal | Lag |
+|---|---|---|---|---|---|---|---|---|
+| 13,500, packed | 144 | 90 s | 0.54% | 6.3% | 119, 1,057 ms | 91.1 | 15% | 223 ms\* |
+| 13,500, packed | 288 | 300 s | 12,000 of 40.5 million | 10,773 | 77, 547 ms | 98.1 | 36% | 47 ms\* |
+| 7,200 | 288 | 150 s | 886 of 10.8 million | 125 | 77, 383 ms | 98.1 | 57% | 43 ms |
+
+The target was no late result in the first row, and no run met it. In the second row, a third of the late results came
+before the fault. In the last row, the power loss and the budget change made nothing late at the time. Of its late results, 861
+belonged to sectors with a replica on the one server that had 57% steal.
+
+A result took 0.59 ms of server CPU time in the second row. At a similar load per worker and without faults, it took 0.58 ms
+with 500 intersections and 0.50 ms with 1,125.
+
+In the last row, the returning zone had all its 4,475 TLS subscribers back 15 s after its servers were started, and 9 s
+after the last of them was running.
+
+### Sizing
+
+With `compact`, allow one core for each sector of 25 intersections. That is three quarters of the load per core that met
+every deadline above. It left the servers 28% busy, and 36% without a zone. `dense` was late at 200 intersections, so we
+suggest 1.5 cores per sector for it, which was not measured. The cores must be dedicated, because a single server with much steal time makes results late.
+At rush hour, `polefuse status` predicts whether your own servers would survive a loss.
+
+| Intersections | Servers | Basis | Disk per day, for each of three replicas |
+|---|---|---|---|
+| 150 | 3 × 2 cores | Measured with 200 | 43 GB |
+| 600 | 3 × 8 cores | Scaled | 0.17 TB |
+| 7,200 | 36 × 8 cores | Measured; 0.008% were late | 2.1 TB |
+| 13,500 | 69 × 8 cores | Scaled | 3.8 TB |
+
+The servers must meet the limit on distance. Without a zone, an 8-core server sends
+and receives 34,000 packets a second in all. A link of 1 Gbit/s is enough, and then limits the speed of a
+rebuild.
+
+#### Larger sites
+
+Sectors share nothing, so the result path has no central limit. The configuration has one: a node refuses more than 64 MiB,
+which is about 110,000 intersections. A larger region must be split into several sites. The last column is extrapolated.
+
+| | 13,500 intersections | 300,000 intersections |
+|---|---|---|
+| 8-core servers | 69 | 1,500 |
+| Binary streams from two replicas | 2 Gbit/s | 45 Gbit/s |
+| Size of the configuration | 7 MB | 157 MB |
+| Data that one site change sends to all nodes | 0.5 GB | 236 GB |
+| Time and memory to load the site file | 1.2 s, 17 MB | 26 s, 380 MB |
+| Requests per second from each dashboard tab | 35 | 750 |
+
+## Three 2-core servers on the release
+
+The same three loads ran again with the source of 0.4.0 and seed 42302, after the [changes for slow survivors](slow-survivor.md). These were new VMs with far less steal, some without AVX-512, so the
+difference from the runs at `8e5d2e8b` is not the code's gain alone. All three runs are **invalid**. Nothing was lost, differed or exceeded a budget.
+
+| Intersections | Late or missing | `overload` and `failover` abstains | Mean steal of the three servers | Idle | Load machines that lagged | Highest lag of the poles at p99 | CPU time per result |
+|---|--:|--:|---|--:|---|--:|--:|
+| 300 | 750 of 1.44 million | 450 | 5, 6, 4% | 49% | 2 of 3 | 58 ms | 0.54 ms |
+| 400 | 875 of 1.92 million | 1,851 | 2, 4, 5% | 40% | 1 of 4 | 35 ms | 0.52 ms |
+| 500 | 9,606 of 2.4 million | 54,539 | 1, 2, 3% | 33% | 4 of 5 | 477 ms | 0.51 ms |
+
+At 300, a flapping partition and a power loss made most of the late frames, by at most 35 ms. At 400, one pause made half of them. At 500, most faults made some frames late, with almost no steal.
+That is a shortage of CPU time: three servers that are two thirds busy leave two survivors nothing. About 0.3 of each server's 1.3 busy cores is the tunnel. So 500 needs about a third less work per result,
+from the [CPU time](frame-path-budget.md) and the [packets](packets.md) together. We did not repeat the run of 200, in which release 0.3.0 had no late result.

@@ -101,7 +101,7 @@ result of the past 6 s. Sixteen runs then had no switch.
 
 It cannot be observed, because the whole scene is merely shifted in time. In the fitting data, sensors
 that measure sizes are usually late, so the slot network may learn to move their objects forwards.
-The correction is bounded like any other, and the accuracy table in `docs/internals/fusion.md` has the field
+The correction is bounded like any other, and the accuracy table in `docs/design/fusion.md` has the field
 world with no latency and with a long one.
 
 ## A standing person whom one camera sees

@@ -33,3 +33,29 @@ Presence calls keep 0.3, because there a miss is the greater harm.
 ## Large feeds
 
 Reading every stop of a GTFS-realtime feed with 5,000 vehicles took 0.64 s, in a thread that competes with the controllers for the interpreter's lock. Reading stops on demand takes 0.11 s.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Counts, crossings and queues
+
+`python -m benchmarks.signal_measures --seed 2` gives the adapter both the results and the truth of nine intersections in the field world, for 400 s. The thresholds were chosen on seed 1.
+
+| Measure | From the truth | From the results | Within 1 s of each other |
+|---|---|---|---|
+| Pulses, 37 m from the centre | 1,500 | 1,521 | 1,487 |
+| Stop line crossings, as for red-light entries | 1,648 | 1,632 | 1,624 |
+| Priority requests | 23 | 24 | 18 |
+
+Of 7,240 queue lengths above zero, 96% are within 2 m. In 2% of all samples, the length is unknown.
+
+### The event log
+
+`python -m benchmarks.signal_log LOG.parquet` replays the phases of a real controller's log through the adapter's polls. The log is the two-hour sample of the `atspm` package, with 3,086 phase events.
+
+| Mean round trip, loss each way | Events found | Mean error | Largest error |
+|---|---|---|---|
+| 2 ms, none | 3,072 | 0.002 s | 0.1 s |
+| 40 ms, 2% | 3,072 | 0.011 s | 0.1 s |
+
+The others precede the first poll, or follow an event that the real log itself lacks. With the second row's phases, `atspm` finds the same five split failures and 276 of 277 terminations.
+Its share of arrivals on green is the same in 31 of 32 bins.

@@ -85,3 +85,36 @@ Compiling all kernels takes 16–20 s, above the 15 s that was intended.
 would turn into 16 m/s sideways; the median of four slopes ignores it and leaves positions as they
 are. Bologna differs from the generator: 58% of objects are pedestrians, a quarter of them within
 0.8 m of another, and 24% of hazard frames are boxes that already overlap.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+These commands check that the simulated world has the traffic that it is set to have.
+They play one sector of 25 intersections with seed 1, on one core of a 32-core AMD EPYC VM:
+
+```sh
+python -m benchmarks.world_statistics --set duration_s=3600
+python -m benchmarks.world_statistics --set traffic.hazards_per_minute=0
+python -m benchmarks.world_statistics --set site.block_length_m=60
+python -m benchmarks.world_statistics --set traffic.behaviour=rough --set sensors.profile=field
+```
+
+| | Configured | Default, 1 h | No scripts, 10 min | 60 m blocks, 10 min | Field, 10 min |
+|---|---|---|---|---|---|
+| Objects per intersection | 20 | 20.0 | 20.0 | 19.9 | 20.1 |
+| Busiest, quietest | 69.6, 10.1 | 69.7, 10.1 | 69.7, 10.0 | 57.1, 10.6 | 70.1, 9.8 |
+| Class mix (%) | 47, 5, 3, 8, 37 | 46.9, 5.0, 3.0, 8.0, 37.1 | 47.0, 5.0, 3.0, 8.0, 37.1 | 47.1, 5.0, 3.0, 7.7, 37.1 | 46.8, 5.0, 3.0, 8.0, 37.3 |
+| Slower than 0.2 m/s | about 40% | 39% | 39% | 45% | 41% |
+| Scripts per intersection-minute | 2 | 1.99 | 0 | 1.84 | 1.93 |
+| Hazard events per intersection-minute | | 3.2 | 0.8 | 3.0 | 5.9 |
+| Hazard pair-frames per intersection-minute | | 32.2 | 1.5 | 27.7 | 52.5 |
+| Nearest appearance or removal | beyond 44 m | 45.0 m | 45.0 m | 45.0 m | 45.0 m |
+| Overlapping pairs with a vehicle, checked each second | | 1 | 1 | 2 | 3 |
+| Used tokens per pole | | 40 | 40 | 56 | 45 |
+
+Of the default scripts, 31% are red-light runs, 10% crosswalk turns, 40% rear approaches and 18%
+step-outs. A bus token ranks first at 52 of 100 poles without a herd, and at 63 after 10 s of
+one. Once the kernels are compiled, a field sector takes 0.5 s to construct and 6.4 ms of CPU time
+per frame, encoder included.
+
+`python -m experiments.world_sensitivity` changes one property of the world and fuses every token,
+without radio or refitting. Each score that it prints pools four sectors of 30 s.

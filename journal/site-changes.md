@@ -66,3 +66,67 @@ wait could not end, and it also blocked the command that would replace that memb
 change. We found this by listing what an operator needs in an outage, not through a failed run. An
 unfinished move now holds back only the next move of its own sector, and not even that if the next one
 replaces a destroyed node. The sector then has two retiring replicas.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Commands, HTTP and the client
+
+`python benchmarks/user_interfaces.py SITE` prints these medians. They were measured with compiled
+kernels, over loopback on a busy 32-core AMD EPYC VM. The first two sites are `polefuse up` on 5
+cores and `polefuse up bolinas` on 10. The third has 200 sectors, **of which only one was running**,
+so it shows the cost of a large site file and not of load.
+
+| Intersections | 25 | 200 | 5,000 |
+|---|--:|--:|--:|
+| **Commands, s** | | | |
+| `status` | 0.5 | 0.6 | 0.7 |
+| `keys list` | 0.4 | 0.6 | 0.6 |
+| `keys add-token`, `keys revoke-token` | 0.5 | 0.6 | 0.7 |
+| `site pull` | 0.6 | 0.6 | 1.5 |
+| `site set-budget`, which waits for the change to apply | 3.4 | 3.5 | 4.4 |
+| `get` | 0.7 | 1.1 | 0.6 |
+| `subscribe --count 1` | 0.8 | 1.0 | 0.9 |
+| `export`, 300 frames to Parquet | 1.1 | 1.1 | 0.8 |
+| **HTTP requests, ms** | | | |
+| One saved result | 0.8 | 1.3 | 0.9 |
+| An intersection's history, 300 frames | 80 | 115 | 87 |
+| A sector's history, 300 frames of 25 results | 159 | 194 | 143 |
+| `/v1/site` | 0.5 | 0.4 | 1.7 |
+| `/v1/status` | 1.6 | 1.1 | 0.9 |
+| `/metrics` | 2.9 | 10 | 2.2 |
+| **Client calls, ms** | | | |
+| `get_result` | 3.0 | 1.7 | 1.5 |
+| `get_topology` | 0.6 | 1.0 | 24 |
+| `subscribe`, until the next frame's result | 99 | 100 | 100 |
+| `replay_results`, 300 frames | 84 | 73 | 80 |
+
+Starting Python and importing libraries is most of the short commands' time.
+
+For 13,500 intersections on 18 nodes, `python benchmarks/large_site.py` measures 12 s for `init` and 1.2 s for
+`status`, with one real node and 17 stand-ins. A site change delays a worker by at most 12 ms there.
+`serve` is ready after 4 s on the third site, and `up` serves results after 10 and 13 s
+on the first two.
+
+With 13,500 intersections on 36 loaded separate machines, `status` took 1.1 to 1.5 s, or
+3 s without Python's bytecode cache. `site set-budget` took 13 to 15 s.
+
+`python -m benchmarks.many_nodes` runs 100 real nodes on one busy machine. `status` took 1.3 to 1.5 s there, changes of tokens,
+keys and certificates 2.3 to 2.8 s, and `site drain-node` 13.5 s. `site set-budget` took 7.8 s, or 2.8 s with a zone stopped.
+
+### Maintenance under load
+
+`python benchmarks/maintenance.py` runs the commands that change poles, the model and the keys against 50
+intersections, while `polefuse.client` follows each of them. `--kill-at` kills a node one second into a command, and
+leaves it down. These runs shared eight cores with a test suite.
+
+| The node dies during | Late results | Abstains | Slowest result | Rereads that differ |
+|---|--:|--:|--:|--:|
+| No command | 0 | 0 | 216 ms | 0 of 676 |
+| `site update-poles` | 74 | 244 | 333 ms | 0 of 597 |
+| `site set-bundle` | 0 | 0 | 195 ms | 0 of 560 |
+| `keys rotate-root` | 0 | 0 | 205 ms | 0 of 655 |
+
+The late results and abstains of the second run began during `site revert-bundle`, and their cause is unknown.
+Three more runs of that case, on ten idle cores each, had neither, and their slowest result took 139 ms.
+A new model or layout occupies a worker for 13 to 24 ms per sector, so change a whole site outside the rush hour.
+While a node is down, `keys retire-authority` refuses to run.

@@ -45,3 +45,34 @@ votes, the two are equal within the noise. We chose segments.
   must be durable first, and that write fails. The operator frees the first bytes.
 
 The vote file was later changed to be overwritten in place: see [register-cpu.md](register-cpu.md).
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Size and read times
+
+`python benchmarks/replication.py storage` stores ten million synthetic results of 470 bytes on
+average, 25 to a frame, on a 32-core AMD EPYC VM with ext4. Read times exclude rendering and HTTP.
+
+| | |
+|---|---|
+| Disk per result | 472.1 bytes |
+| Read of one frame, page cache dropped | p50 0.23 ms, p99 0.43 ms |
+| Read of one frame, cached | p50 0.03 ms, p99 0.09 ms |
+| Opening the replica | 4 ms, 19 KiB |
+
+`python benchmarks/long_history.py` gives twelve sectors the 6,329 segments of 30 days, with one frame in
+each. Opening all twelve takes 24 ms, and deleting an expired segment of each takes 0.2 s.
+
+### Rebuilding a node
+
+An empty 8-core server copied synthetic history from two peers on separate machines,
+10 ms away, while the three served 1,125 intersections for 70 s. Eight plain TCP streams carried 190 MB/s between
+the same machines when they were idle.
+
+| Link | Copy rate, over periods of 10 s | Share of the link |
+|---|---|---|
+| Not limited | 143 to 163 MB/s | 75 to 86% |
+| Limited to 1 Gbit/s | 90 to 94 MB/s | 72 to 75% |
+
+At 150 MB/s, 10 TB take 19 hours. Accuracy was 98.0. Of 787,500 results, the 25 of one frame were late, by 4 ms.
+`python benchmarks/history_copy.py` measures a rebuild on one machine.

@@ -113,3 +113,41 @@ Two further rules came from the real runs, and have scripted tests rather than a
   later heartbeat that lists the missed frame as known, which proves both directions of the link.
 - **No back-off while no member hears the poles.** During a radio outage the sector moved every
   second, and each member's back-off grew to minutes and outlasted the outage.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Distance
+
+`python benchmarks/distance.py` plays 12 kills, pauses and partitions on each of seeds 201 to 203, in virtual
+time. It has 8 intersections, radio delay spikes, and 0.5% loss between the replicas. Where three round trips are
+given, each pair of replicas has its own. The `dense` row used other seeds.
+
+| Bundle | Round trips, ms | Median latency, ms | Slowest, ms | Late results |
+|---|---|--:|--:|--:|
+| `compact` | 0 | 43 | 139 | 0 |
+| `compact` | 30 | 73 | 200 | 0 |
+| `compact` | 60 | 103 | 216 | 0 |
+| `compact` | 10, 30, 30 | 63 | 191 | 0 |
+| `compact` | 10, 30, 60 | 73 | 216 | 0 |
+| `compact` | 10, 60, 60 | 78 | 210 | 0 |
+| `dense` | 60 | 115 | 228 | 0 |
+
+Without faults, round trips of 30 and 60 ms cost 0.2 points of accuracy.
+
+### Routing
+
+`python benchmarks/routing.py --set model.bundle=BUNDLE` plays one sector of 25 intersections at
+20 Mbit/s in virtual time, on three seeds of 20 s, and kills its primary 60 times. The first three
+figures cover the second after each kill. The last two count what the replicas send each other per frame
+without faults, before parity and packet headers.
+
+| Bundle | Routing | Points lost (worst seed) | Frames without tokens | Abstains | Messages | kB |
+|---|---|---|---|---|---|---|
+| `compact` | `pair` | 0.7 (0.9) | 0 | 0 | 7.1 | 29 |
+| | `spread` | 0.6 (0.8) | 0 | 0 | 8.3 | 32 |
+| | `owner` | 11.5 (11.5) | 30% | 10% | 5.9 | 22 |
+| `dense` | `pair` | 1.3 (1.9) | 0 | 0 | 6.9 | 72 |
+| | `spread` | 1.2 (1.9) | 0 | 0 | 8.0 | 89 |
+| | `owner` | 12.3 (12.6) | 30% | 10% | 5.8 | 22 |
+
+Performance has the packets of the default routing.

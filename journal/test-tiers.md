@@ -60,3 +60,16 @@ All work but the cluster tests runs at nice 19. The kernels' tests still run twi
 
 Priority matters: with five clusters, two browsers and a compilation on four cores at equal priority, two tests of
 `test_power_loss.py` failed, because the killed node was not restarted, or no loss was noticed, within the run's 6 s.
+
+### Cluster tests run alone
+
+That overlap took 11 minutes, but it failed a release's CI in two tests, and other runs in a third. Priority does not help against the host:
+with all 32 cores busy, the VM had up to 50% steal, which delays a process of any priority.
+
+| Test | Cause |
+|---|---|
+| `test_real_clock_replay_scores_like_the_virtual_one` | One stall of 109 ms made the run invalid. The 99th percentile of 41 frames is their maximum. |
+| `test_restore_loses_later_results_and_keeps_revocations` | The test was wrong; see [replaced-tests.md](replaced-tests.md#frames-in-flight-during-a-backup). Six of 29 runs failed on a loaded machine. |
+| `test_power_loss_of_all_nodes_loses_results_only_without_o_dsync` | It reread 65 results instead of over 80. That equals the 11 frames before the power loss, so the nodes probably needed over 3 s to restart. |
+
+The cluster tests now start when all other work of their tier has ended, and nothing runs at a lower priority.

@@ -8,7 +8,7 @@ nobody counted the downlink: at equal accuracy `marginal` sent 0.19 Mbit/s up an
 and 1.10 for `filling`. Most of the excess was hints, with five bytes for every slot that a pole might see.
 
 The aim was half the best baseline's uplink on the field world, and no more bytes in total. We missed it
-with `compact`; `docs/results/accuracy.md` has the final figures. The figures here come from the replay loop, on
+with `compact`; `journal/accuracy.md` has the final figures. The figures here come from the replay loop, on
 six or eight tuning seeds of 40 s. Fusion was refitted meanwhile, so compare only within a table.
 Differences under 0.5 are noise.
 

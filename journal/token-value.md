@@ -68,7 +68,7 @@ tokens not sent lately, and fill their grant with same-frame knowledge. These fi
 
 ## Each part alone
 
-`docs/results/accuracy.md` has the ablations of the final planner. Only three parts gain clearly with
+`journal/accuracy.md` has the ablations of the final planner. Only three parts gain clearly with
 `compact` at 0.25 Mbit/s: free wildcards (3.6), hazard weighting (1.4) and coverage (0.5). Rate
 choice, late-token feedback, class weights, pending grants and the discount for a pole's repeated
 errors are each within noise. The last was expected to be large; poles probably take turns anyway,

@@ -5,7 +5,7 @@ only pole that saw a waiting pedestrian was killed. Setting `is_incomplete` for 
 with one pole cut off per intersection it puts every detector of the city on constant call.
 
 **Decision.** A result names its impaired poles, and everything is unobserved that the others have not been seen to cover.
-`docs/internals/coverage.md` has the rules and the current figures.
+`src/polefuse/sector/coverage/__init__.py` has the rules and the current figures.
 
 ## What counts as known
 
@@ -100,3 +100,36 @@ The trails were indexed by object ID modulo 512. Object IDs then changed to star
 all had one of two remainders, and the maps learned from two objects at a time. A waiting pedestrian's cell stayed
 observed after her only pole died. Each change passed its own tests; an independent check on real processes found it.
 The table now has a prime size and four probes. The prime alone would still lose about 3% of 15 objects.
+
+## Measurements at 8e5d2e8b or earlier, from the manual
+
+### Measurements
+
+`benchmarks/unobserved_zones.py --seed 2` plays 25 intersections of the field world on the virtual clock, each with eight lane
+zones and four corner zones. No simulated sensor declares its field. It cuts a quarter of the poles after 120 s, waits 8 s and measures 20 s. Constant calls
+include the intersections that have lost every pole. Without a cut, they are the zones that would call once `no_activity_s` has passed, if still nobody came.
+A road user is missed if no object with a score of 0.5 is within 2 m.
+
+| Cut | Incomplete results | Vehicle zones on constant call | Pedestrian zones on constant call | Missed where observed | Missed where unobserved | Stored bytes per result |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 1.5% | 0.1% | 2.8% | 0.1% | 0.0% | 432 |
+| One per intersection | 100% | 1.1% | 3.0% | 0.2% | 3.7% | 535 |
+| At random | 64% | 3.4% | 4.0% | 0.2% | 5.4% | 532 |
+
+Without a cut, the area adds about 8% to a stored result, 7% to its JSON, and 1 µs of a Xeon core. It shrinks as traffic fills the maps.
+A rectangle's edges are stored by their rank among the usual values, so a block's edge takes 4 bits.
+
+## Unknown coverage calls at once
+
+The wait of 300 s above let a zone in a blind spot starve its phase for five minutes after each start, although the results said that its coverage was unknown.
+That is the unsafe side, so `no_activity_s` is now 0 by default. The option stays for a site that has checked every zone.
+
+The price is constant calls until each zone's first road user, after a restart of all nodes, unless the sensors declare their fields. Those calls were already placed after 300 s on a quiet approach.
+
+| Time since the start, field world, seed 11601 | Vehicle zones on constant call | Pedestrian zones |
+|---|--:|--:|
+| 8 to 28 s | 8.8% | 37.5% |
+| 38 to 58 s | 1.0% | 9.2% |
+
+The audit's marker zone lies inside a block and never has traffic, so its controller file sets a long `no_activity_s`. `tests/sector/test_coverage.py` checks the default.
+The corridor sets 300 s too. Its runs start without coverage, and with 0, its test of 300 s had a bus delay of 8.2 s, against 5.8 s with ideal detectors.

@@ -42,8 +42,8 @@ Resident MiB, one worker each. All but the first row avoid the interning.
 
 The last row looks flat, but it hid cause 1: the heap kept growing, and a trim went from 1.5 to 4 ms.
 Peer links therefore also read into one reused buffer. With that, the heap's free space stays at 4 to
-6 MiB. Trimming remains because HTTPS requests still allocate those 256 KiB, inside aiohttp's protocol,
-and because it returns memory after a burst.
+6 MiB. Trimming remained because HTTPS requests still allocated those 256 KiB, and because it returns memory after a burst.
+[Later](per-result-work.md), requests got a reused buffer too, and the trim became rare.
 
 ## A leak that the fix introduced
 
@@ -87,3 +87,27 @@ namespace, is less clear. It had one worker per variant:
 uvloop gives each connection a 256 KiB buffer. In the heap it may lie on pages that are already resident,
 which no trim can release. The fixed threshold avoids that, but costs about 1,000 page faults a second
 with JSON subscribers. Its effect on deadlines was not measured, so it was not adopted.
+
+## With huge pages and TLS
+
+A worker of release 0.4.0 had grown by 10 MiB in nine minutes, and was still rising. `python -m benchmarks.soak 65`, which now always uses TLS, played 100 intersections on three
+nodes of one worker at `8e5d2e8b`. Each worker had about 100 streams that reconnected, and a thread logged `mallinfo2` and Python's block count every minute.
+
+| Mean of minutes | 16 to 25 | 26 to 35 | 36 to 45 | 46 to 55 | 56 to 65 |
+|---|--:|--:|--:|--:|--:|
+| Resident MiB, the mean of three workers | 292.5 | 296.6 | 299.6 | 302.3 | 302.0 |
+| Allocated in the heap, MiB | 147.7 | 148.6 | 149.3 | 150.6 | 149.7 |
+| Python's blocks, thousands | 646.6 | 646.3 | 646.0 | 647.1 | 645.9 |
+
+The host was so busy in the first eleven minutes that the sectors hardly fused. When they began to, each worker rose from about 210 to 290 MiB within two minutes.
+
+The early growth is not allocation. In minutes 1 to 11, one worker's resident size rose by 19 MiB and its allocated bytes by 1. Arrays are allocated at their capacity and become resident when they are written,
+and collapsing a huge page makes the rest of it resident too. Both end at the size of the mappings. The allocated bytes rose by 2 to 3 MiB in 40 minutes, which is within the limits of the caches in cause 2.
+
+A second soak, of 52 minutes at `a6934186` with 50 intersections on a quieter host, levelled off within a quarter of an hour. From minute 16, the ten-minute means of two workers were
+230.5, 229.8, 229.5 and 231.7 MiB, and 231.5, 231.5, 230.2 and 232.8. The third ran `tracemalloc`, whose total was 28.3, 29.3, 26.7 and 28.4 MB at intervals of ten minutes. No line of code grew steadily.
+The largest step was the buffers of the grant datagrams, which keep their greatest size. We found no leak, and changed nothing. Neither soak would show one of less than about 3 MiB an hour.
+
+A node of two workers at 200 intersections sums to 970 MiB, against a target of 700: about 225 for the supervisor, 127 for each history process, and the rest for the workers. The supervisor
+and the history processes each have only 4 to 9 MiB of their own, so the sum counts the inherited pages several times. Forking the history processes earlier, or unmapping LLVM's code
+in the supervisor, would lower the sum by about 200 MiB and free nothing, so we did neither. [Populating a standby's memory](first-takeover.md) added about 50 MiB.

@@ -53,6 +53,7 @@ _HOST_RECORDS = f"{_SWAPS}3 SERIAL HOST_RECORDS"
 _RESTORE = f"{_SWAPS}2 COPIES RESTORE"
 _LATE_EPOCH = "FRAMES=5 START=4"
 _REPEATED_EPOCH = "FRAMES=4 START=1 REPEAT=5"
+_ENDED_EPOCH = "FRAMES=4 START=1 REPEAT=4 LATER_REVISION=3"
 _ROLLBACKS = "BALLOTS=2 ROLLBACKS=3"
 _NEAR_MEMBERS = "BALLOTS=3 ROLLBACKS=1 NEAR_MEMBERS"
 _ANY_DISTANCE = "BALLOTS=2 ROLLBACKS=3 ANY_DISTANCE"
@@ -90,6 +91,7 @@ _EXHAUSTIVE_CHECKS = [
     Check("witnesses", "any_distance", _ANY_DISTANCE),
     Check("settings", "late_epoch", _LATE_EPOCH),
     Check("settings", "repeated_epoch", _REPEATED_EPOCH),
+    Check("settings", "ended_epoch", _ENDED_EPOCH),
     Check("handoff", "restore", ""),
     Check("bootstrap", "two_revisions", ""),
     Check("bootstrap", "two_new_members", "TWO_NEW_MEMBERS"),
@@ -208,7 +210,9 @@ _REMOVAL_CHECKS = [
         "one_result",
         "two_witnesses promise_of_this_process proposer_accepts_first",
     ),
-    *_remove_each("witnesses", _NEAR_MEMBERS, "saved_result", "proposer_writes_last"),
+    *_remove_each(
+        "witnesses", _NEAR_MEMBERS, "saved_result", "proposer_writes_last repeated_phase_2"
+    ),
     *_remove_each("witnesses", _ANY_DISTANCE, "one_result", "proof_by_witness"),
     *_remove_each("witnesses", _THREE_BALLOT_ROLLBACKS, "one_result", "witnessed_ballots"),
     *_remove_each(
@@ -222,6 +226,7 @@ _REMOVAL_CHECKS = [
         "pause_covers_fence paused_owner",
     ),
     *_remove_each("settings", _REPEATED_EPOCH, "grant_budget", "gate_on_own_frame"),
+    *_remove_each("settings", _ENDED_EPOCH, "grant_budget", "pause_after_ended_epoch"),
     *_remove_each("losses", _HOST_RECORDS, "one_result", "host_record"),
     *_remove_each("losses", _RESTORE, "one_result", "restore_in_phase_1"),
     *_remove_each("handoff", "", "saved_result", "abandon_after_reports abandon_after_handoff"),

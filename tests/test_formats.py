@@ -2,7 +2,7 @@
 
 formats.json records a fingerprint of each version of each format. After incrementing a version, run
 `python -m tests.test_formats` to record the new one. To change a version that was never released,
-delete its entry first.
+delete its entry first. tests/compatibility has the released ones.
 """
 
 import hashlib
@@ -15,6 +15,7 @@ import safetensors.numpy
 from msgspec import inspect
 
 from polefuse.archive import layout
+from polefuse.balancing.reports import WorkerReport
 from polefuse.codec import bundle
 from polefuse.config.configuration import Configuration
 from polefuse.config.pole_file import PoleFile
@@ -36,6 +37,7 @@ from polefuse.sector import frame_plan
 from polefuse.sector.coverage.handover import MapMessage
 from polefuse.sector.relay import RelayMessage
 from polefuse.sector.settings import SectorSettings
+from polefuse.sector.snapshots import SnapshotMessage
 from polefuse.server.configuration.gossip import GossipMessage
 from polefuse.simulation.memory_disk import MemoryDisk
 from polefuse.storage import framing
@@ -138,7 +140,7 @@ FORMATS = {
     f"pole protocol {POLE_PROTOCOL_VERSION}": sample_pole_protocol,
     f"peer protocol {PEER_PROTOCOL_VERSION}": lambda: [
         describe_types(messages.Message, RelayMessage, SectorSettings, Configuration, Vote),
-        describe_types(GossipMessage, MapMessage),
+        describe_types(GossipMessage, WorkerReport, MapMessage, SnapshotMessage),
         # Replicas exchange plans and outcomes, and relay the plaintext of what poles send.
         [frame_plan.FORMAT_VERSION, rows.FORMAT_VERSION, RELAYED_POLE_VERSION],
     ],

@@ -4,6 +4,8 @@ import sys
 
 import pytest
 
+from polefuse.simulation.compilation import SCENARIO_JOBS
+
 KERNELS = """
 import os
 from pathlib import Path
@@ -100,3 +102,9 @@ def test_jobs_compile_a_kernel_once_and_the_parent_compiles_the_rest(run_load):
 def test_no_job_starts_if_the_cache_cannot_be_written(run_load, tmp_path):
     (tmp_path / "cache").touch()
     assert run_load()[1:] == (["double", "quadruple"], [])
+
+
+@pytest.mark.parametrize("job", SCENARIO_JOBS, ids=lambda job: job.function.__name__)
+def test_job_runs_without_an_error(job):
+    """A failing job would only make the first start slower, which nothing else detects."""
+    job.function()

@@ -41,6 +41,11 @@ def test_directory_contributes_only_its_fastest_test_of_a_cluster_or_a_slow_fixt
     assert len(select_names(["first", "second"], recorded_s, uses_shared_fixture=True)) == 1
 
 
+def test_slow_test_of_a_cluster_is_selected_only_for_a_promise():
+    assert not select_names(["slow"], {"slow": 30}, uses_processes=True)
+    assert select_names(["slow"], {"slow": 30}, ["slow"], uses_processes=True) == {"slow"}
+
+
 def run_pytest(*arguments):
     command = [sys.executable, "-m", "pytest", "-q", *arguments]
     environment = os.environ | {"PYTEST_ADDOPTS": ""}

@@ -1,4 +1,4 @@
-"""Measures docs/results/accuracy.md on the virtual clock, and rewrites its tables and plot.
+"""Measures journal/accuracy.md on the virtual clock, and rewrites its tables and plot.
 
 Runs that are already in --output are skipped. With --shard the documents are left unchanged:
 gather all shards' files in one directory, and run the command once more without --shard.
@@ -49,7 +49,7 @@ def measure_scenario(study: str, scenario: Scenario, path: Path, process_count: 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.accuracy", description=__doc__)
     parser.add_argument("--output", type=Path, default=Path("runs/accuracy"))
-    parser.add_argument("--documents", type=Path, default=Path("docs/results"))
+    parser.add_argument("--documents", type=Path, default=Path("journal"))
     parser.add_argument("--shard", help="I/N")
     parser.add_argument("--seeds", type=int, nargs="+", default=REPORT_SEEDS)
     parser.add_argument("--intersections", type=int, default=25)

@@ -1,4 +1,4 @@
-"""The scenarios behind each figure of docs/results/accuracy.md."""
+"""The scenarios behind each figure of journal/accuracy.md."""
 
 import itertools
 from typing import Any, NamedTuple

@@ -29,12 +29,13 @@ from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.close_rule import POLL_INTERVAL_NS
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
-from polefuse.planner.sector_planner import SectorPlanner, create_policy
+from polefuse.planner.sector_planner import SectorPlanner, create_policies
 from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.images import take_view
 from polefuse.pole.selection import Selection, TokenSelector
 from polefuse.pole.views import ViewMonitor
+from polefuse.replication.limits import WINDOW_LEAD_FRAMES
 from polefuse.sector.grant_ledger import list_cohort_rows
 from polefuse.simulation.radio.channel import ChannelState
 from polefuse.simulation.radio.link import SectorRadio
@@ -147,8 +148,8 @@ class Replay:
         self.recording, self.layout, self.bundle = recording, recording.layout, bundle
         self.fusion = SectorFusion(self.layout, bundle)
         name, slot_count = scenario.planner.policy, self.fusion.slot_count
-        self.policy = create_policy(name, self.layout, bundle, slot_count)
-        self.planner = SectorPlanner(self.layout, bundle, self.policy, self.fusion)
+        [self.policy] = create_policies(name, self.layout, bundle, slot_count)
+        self.planner = SectorPlanner(self.layout, bundle, [self.policy], self.fusion)
         self.selectors = [TokenSelector() for _ in self.layout.pole_ids]
         self.monitors = [ViewMonitor(bundle) for _ in self.layout.pole_ids]
         self.images: list[list] = []  # [frame][pole]: ViewMonitor.newest
@@ -182,9 +183,10 @@ class Replay:
 
     def get_plan(self, frame: int) -> Plan:
         """Return the grants of frame. A repeatable one has the hint from the plan of its window."""
-        self.plans.pop(frame - GRANT_WINDOW_FRAMES - 1, None)
+        stop_frame = frame - WINDOW_LEAD_FRAMES + 1
+        self.plans.pop(stop_frame - GRANT_WINDOW_FRAMES - 1, None)
         plan = newest = self.plans.get(frame) or allocate_plan(self.layout.pole_count)
-        for window_frame in range(frame - GRANT_WINDOW_FRAMES, frame):
+        for window_frame in range(stop_frame - GRANT_WINDOW_FRAMES, stop_frame):
             window = self.plans.get(window_frame, newest)
             rows = np.array(list_cohort_rows(window_frame, self.layout.pole_count), np.int64)
             rows = rows[window.is_repeatable[rows] & newest.is_repeatable[rows]]
@@ -204,7 +206,7 @@ class Replay:
         self.totals["sent_bytes"] += reserved_bytes
         is_reachable = np.ones(self.layout.pole_count, np.bool_)
         budget_bytes = self.budget_bytes - reserved_bytes
-        return self.planner.plan_frame(frame, budget_bytes, is_reachable, self.mode)
+        return self.planner.plan_frame(frame, [budget_bytes], is_reachable, self.mode)
 
     def compute_hello_bytes(self) -> int:
         cycle_bytes = HELLO_WIRE_BYTES * self.layout.pole_count

@@ -1,4 +1,4 @@
-"""The tables of docs/results/accuracy.md, each as a header row followed by data rows."""
+"""The tables of journal/accuracy.md, each as a header row followed by data rows."""
 
 import math
 from collections.abc import Iterator

@@ -58,7 +58,7 @@ def create_replay(trial: Trial, seed: int) -> Replay:
     replay = trial.replay_type(scenario, load_recording(scenario, 0), bundle)
     if trial.settings is not None:
         policy = BASELINE_TYPES[trial.policy](replay.layout, bundle, [trial.settings])
-        replay.planner = SectorPlanner(replay.layout, bundle, policy, replay.fusion)
+        replay.planner = SectorPlanner(replay.layout, bundle, [policy], replay.fusion)
     return replay
 
 

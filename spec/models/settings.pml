@@ -8,23 +8,26 @@
  *
  * The distances are scaled down: the value of frame f names the owner of f + 1, and plans f + 1
  * and f + 2. A quorum votes in one step. Frames are numbered from 1, and the epoch begins at START.
- * All members know a second epoch at REPEAT, with the same revision.
+ * All members know a second epoch at REPEAT, with the same revision or with LATER_REVISION.
  */
 #include "common.pml"
 
 #define LEAD 1          /* PLAN_LEAD_FRAMES */
-#define HORIZON 2       /* PLAN_HORIZON_FRAMES; the pause and the clock bound are at least as long */
+#define HORIZON 2       /* GRANT_HORIZON_FRAMES; the pause and the clock bound are at least as long */
 #ifndef REPEAT
 #define REPEAT 99
 #endif
 #define NONE 0
 #define OLD 1
 #define NEW 2
+#ifndef LATER_REVISION
+#define LATER_REVISION NEW
+#endif
 #define NO_FENCE 255
 
 mtype = { /* safeguards */
     gate_on_next_owner, pause_after_late_epoch, pause_after_stale_value, pause_from_peers,
-    pause_covers_fence, paused_owner, gate_on_own_frame
+    pause_covers_fence, paused_owner, gate_on_own_frame, pause_after_ended_epoch
 };
 mtype = { /* goals */ old_settings_after_new, new_settings_after_old };
 
@@ -45,9 +48,9 @@ bool is_disk_lost;
 
 #define self replicas[node]
 #define REVISION(replica, frame) \
-    ((replica.knows_epoch && (frame) >= START) || (frame) >= REPEAT -> NEW : OLD)
+    ((frame) >= REPEAT -> LATER_REVISION : (replica.knows_epoch && (frame) >= START -> NEW : OLD))
 /* EpochList.get_revision and get_plan_revision, as one number */
-#define GATE(replica, frame) (2 * REVISION(replica, frame) * HAS(gate_on_own_frame) \
+#define GATE(replica, frame) (4 * REVISION(replica, frame) * HAS(gate_on_own_frame) \
     + REVISION(replica, (frame) + HORIZON + LEAD * HAS(gate_on_next_owner)))
 /* Acceptor._admit_vote */
 #define ADMITS(voter, frame) (GATE(replicas[voter], frame) == GATE(self, frame) \
@@ -74,7 +77,8 @@ inline learn_epoch() {
     b = GATE(self, f);
     self.knows_epoch = true;
     if
-    :: f && b != GATE(self, f) && HAS(pause_after_late_epoch) ->
+    :: (f && HAS(pause_after_late_epoch)
+        && (HAS(pause_after_ended_epoch) -> START <= f + HORIZON + LEAD : b != GATE(self, f))) ->
         self.paused_frame = MAX(self.paused_frame, f + HORIZON)
     :: else
     fi

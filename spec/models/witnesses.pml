@@ -5,7 +5,8 @@
  * A round with ballot b has the proposer b % 3 and, if it is free to choose, the value b + 1.
  * Ballot 0 is the owner's. All messages stay deliverable. ROLLBACKS bounds the returns to snapshots.
  * With NEAR_MEMBERS, a proposer that is a witness holds its vote in memory until a peer has voted.
- * With ANY_DISTANCE, it may.
+ * With ANY_DISTANCE, it may. In both, a proposer that has not accepted its value as a witness repeats
+ * phase 2 before it delivers the value. Every step is optional, which covers a failing disk.
  */
 #include "common.pml"
 
@@ -15,7 +16,7 @@
 
 mtype = { /* safeguards */
     two_witnesses, witnessed_ballots, promise_of_this_process, proposer_accepts_first,
-    proven_values, fence_covers_start, proposer_writes_last, proof_by_witness
+    proven_values, fence_covers_start, proposer_writes_last, proof_by_witness, repeated_phase_2
 };
 mtype = { /* goals */ lost_after_rollback, value_of_one_disk };
 
@@ -30,6 +31,7 @@ typedef Round {
     byte voted_nodes;
     byte unfenced_nodes;
     bool is_witnessed;          /* Accept.is_witnessed */
+    byte proof_nodes;           /* those that have answered Accept.is_decided */
     bool has_ended;             /* Phase 1 has ended, or its proposer has restarted. */
     Disk promises[3]
 };
@@ -40,7 +42,7 @@ Disk written[3];                /* of held_nodes, whose disks[] are only in memo
 byte held_nodes, restarted_nodes, snapshot_nodes, rollback_count;
 byte result;                    /* the value other than LOST that is decided or proven */
 bool is_decided, is_lost;
-bool is_delivered;              /* Two witnesses have decided a witness's proposal. */
+bool is_delivered;              /* by two witnesses, or after a repeated phase 2 */
 
 #define disk disks[node]
 #define round rounds[ballot]
@@ -161,8 +163,8 @@ inline accept_value() {
         is_lost = is_lost || round.value == LOST;
         CHECK(saved_result, rollback_count || !(is_decided && is_lost));
 #ifdef NEAR_MEMBERS
-        is_delivered = is_delivered || (round.value != LOST && round.is_witnessed
-            && HAS_TWO_NODES(round.unfenced_nodes));
+        is_delivered = is_delivered || (round.value != LOST
+            && (round.is_witnessed || !HAS(repeated_phase_2)) && HAS_TWO_NODES(round.unfenced_nodes));
         CHECK(saved_result, rollback_count > 1 || !(is_delivered && is_lost))
 #endif
     :: else
@@ -263,6 +265,26 @@ proctype voter(byte node, ballot) {
         printf("%c accepts ballot %d\n", NAME(node), ballot);
         accept_value()
     )
+#if defined(NEAR_MEMBERS) || defined(ANY_DISTANCE)
+    :: STEP(
+        /* Proposer._request_proofs. Every quorum has at least two members. */
+        round.voted_nodes == ALL_NODES && round.value != LOST && !round.is_witnessed && MAY_ACCEPT
+        && !IS_HELD && round.proof_nodes != ALL_NODES ->
+        printf("%c records that ballot %d has decided\n", NAME(node), ballot);
+        accept_in_memory();
+        disk.is_proven = true;
+        round.proof_nodes = round.proof_nodes | BIT(node);
+        if
+        :: HAS_TWO_NODES(round.proof_nodes) ->
+            round.proof_nodes = ALL_NODES;
+#ifdef NEAR_MEMBERS
+            is_delivered = true;
+            CHECK(saved_result, rollback_count > 1 || !is_lost)
+#endif
+        :: else
+        fi
+    )
+#endif
     od
 }
 

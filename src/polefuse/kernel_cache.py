@@ -8,9 +8,11 @@ import contextlib
 import fcntl
 import functools
 import hashlib
+import io
 import os
 import pickle
 import sys
+import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Final
@@ -21,6 +23,7 @@ import numba
 import numpy as np
 from numba.core.caching import NullCache
 from numba.core.compiler import CompileResult
+from numba.core.environment import Environment, lookup_environment
 from numba.core.runtime import rtsys
 from numba.core.serialize import dumps
 
@@ -32,6 +35,24 @@ _TOOLCHAIN: Final = (
     np.__version__,
     bool(numba.config.BOUNDSCHECK),
 )
+
+
+def _rebuild_environment(module_name: str, constants: list[Any], name: str) -> Any:
+    """Like Numba's, without importing the module, whose globals no machine code reads.
+
+    Numba's implementation modules and SciPy, which they import, would take 25 MiB.
+    """
+    if (environment := lookup_environment(name)) is None:
+        environment = Environment._memo[name] = Environment({"__name__": module_name})
+        environment.consts[:], environment.env_name = constants, name
+    return environment
+
+
+class _EntryUnpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        if (module, name) == (Environment.__module__, "_rebuild_env"):
+            return _rebuild_environment
+        return super().find_class(module, name)
 
 
 class KernelCache(NullCache):  # type: ignore[misc]
@@ -51,12 +72,12 @@ class KernelCache(NullCache):  # type: ignore[misc]
         checksum, payload = content[:_CHECKSUM_BYTES], content[_CHECKSUM_BYTES:]
         if hashlib.sha256(payload).digest() != checksum:
             return None
-        stored_signature, bitcode, state = pickle.loads(payload)
+        stored_signature, bitcode, state = _EntryUnpickler(io.BytesIO(payload)).load()
         if stored_signature != signature:  # types of equal names
             return None
         result = CompileResult._rebuild(target_context, *state)
         result.library._get_module_for_linking = functools.cache(
-            lambda: llvm.parse_bitcode(bitcode)
+            lambda: llvm.parse_bitcode(zlib.decompress(bitcode))
         )
         return result
 
@@ -69,7 +90,7 @@ class KernelCache(NullCache):  # type: ignore[misc]
         # another kernel is compiled that calls this one.
         symbol = f'define void @"{result.fndesc.llvm_cpython_wrapper_name}"() {{ ret void }}'
         library = name, kind, (machine_code, llvm.parse_assembly(symbol).as_bitcode())
-        payload = dumps((signature, bitcode, (library, *state)))
+        payload = dumps((signature, zlib.compress(bitcode), (library, *state)))
         path = self._get_path(signature, result.codegen)
         temporary_path = path.with_suffix(f".{os.getpid()}")
         with contextlib.suppress(OSError):

@@ -50,8 +50,8 @@ def compile_in_background(functions: Sequence[Callable[[], None]]) -> Iterator[N
 
 
 def _run_jobs(jobs: Sequence[CompilationJob], report_progress: Callable[[float], None]) -> None:
-    """Run one job per core at a time, the longest first."""
-    pending = sorted(jobs, key=lambda job: job.duration_s)
+    """Run one job per core at a time, in their order."""
+    pending = list(reversed(jobs))
     total_s, finished_s = sum(job.duration_s for job in jobs), 0.0
     running: dict[subprocess.Popen[bytes], tuple[CompilationJob, float]] = {}
     next_report_s = time.monotonic() + _REPORT_INTERVAL_S
@@ -74,7 +74,8 @@ def _run_jobs(jobs: Sequence[CompilationJob], report_progress: Callable[[float],
 @contextlib.contextmanager
 def _start_process(function: Callable[[], None]) -> Iterator[subprocess.Popen[bytes]]:
     # A forked child would inherit a node's sockets and the lock on its data directory.
-    program = f"import {function.__module__} as module; module.{function.__name__}()"
+    # A regular exit would spend seconds on freeing the compiler's objects.
+    program = f"import os, {function.__module__} as job; job.{function.__name__}(); os._exit(0)"
     with subprocess.Popen(
         [sys.executable, "-P", "-c", program], stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL
     ) as process:

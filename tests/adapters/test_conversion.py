@@ -148,3 +148,9 @@ def test_sdsm_units_axes_and_object_ids():
     assert bus["objectID"] != pedestrian["objectID"]
     assert (second["msgCnt"], second["objects"]) == (1, first["objects"][1:])
     assert encoder.build_message(build_result([]), Centre(0, 0)) is None
+
+
+def test_sdsm_holds_an_object_at_the_longest_range():
+    result = build_result([build_object("bus", -200, 5)])
+    (item,) = SdsmEncoder(0.3).build_message(result, Centre(37.9, -122.7))["value"]["objects"]
+    assert item["detObjCommon"]["pos"] == {"offsetX": 50, "offsetY": -2000}

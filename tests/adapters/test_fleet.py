@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.controllers import HOST, start_mock_controllers
-from polefuse.adapters.controller_file import ControllerSettings, Zone
+from polefuse.adapters.controller_file import ControllerSettings, Zone, select_shard
 from polefuse.adapters.fleet import _build_application, drive_controllers
 from polefuse.adapters.snmp import (
     SET_REQUEST,
@@ -171,3 +171,14 @@ def test_adapter_without_a_token_names_no_controller():
             assert await (await client.post("/v2/controllers", json=keys)).text() == "[0,0.25]"
 
     asyncio.run(query_leases())
+
+
+def test_shards_divide_the_controllers_evenly_and_keep_an_intersection_together():
+    keys = [*range(1000), *(f"Main St & {number}th Ave" for number in range(1000))]
+    controllers = [ControllerSettings(key, host, "private") for key in keys for host in "ab"]
+    shards = [select_shard(controllers, index, 20) for index in range(20)]
+    assert sum(map(len, shards)) == len(controllers) and max(map(len, shards)) < 1.3 * 200
+    assert sum(len({item.intersection for item in shard}) for shard in shards) == len(keys)
+    assert select_shard(controllers[:100], 3, 20) == [
+        item for item in shards[3] if item in controllers[:100]
+    ]

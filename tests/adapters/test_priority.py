@@ -4,6 +4,7 @@ import struct
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from polefuse.adapters.controller_file import PrioritySettings
 from polefuse.adapters.signal_log.records import Event
@@ -42,7 +43,20 @@ def test_bus_requests_updates_and_clears_at_the_stop_line(version):
     assert len(signal.list_message_times("update")) == 5
     ends = [item for item in signal.messages if item[0] > 20]
     assert [item[1:] for item in ends] == [("cancel", KEY), ("clear", KEY)]
-    assert 21 < ends[0][0] < 21.4 and not signal.controller.priority.rows
+    assert 20.3 < ends[0][0] < 20.7 and not signal.controller.priority.rows
+
+
+def test_slow_bus_keeps_its_request_until_its_centre_has_passed_the_line():
+    signal = run_signal(drive_north("bus", 3, 2, -30), 16)
+    assert 13 < signal.list_message_times("cancel")[-1] < 13.4
+
+
+def test_distant_bus_asks_although_its_position_error_puts_it_beside_the_approach():
+    def list_objects(time_s):
+        bus = drive_north("bus", 3, x_m=-3)(time_s)
+        return [replace(item, covariance_m2=(4, 0, 0.1)) for item in bus]
+
+    assert run_signal(list_objects, 5).list_open_strategies() == [4]
 
 
 def test_update_follows_a_bus_that_slows_down():
@@ -106,7 +120,7 @@ def test_standing_bus_loses_its_request_until_it_moves_again():
 
 def test_following_bus_gets_its_own_request_after_the_first_has_passed():
     signal = run_signal(join_traffic(BUS, drive_north("bus", 8, object_id=2)))
-    assert signal.list_message_times("request") == pytest.approx([3.6, 21.2], abs=0.2)
+    assert signal.list_message_times("request") == pytest.approx([3.6, 20.4], abs=0.2)
     assert signal.max_open_count == 1 and not signal.controller.priority.rows
 
 

@@ -22,8 +22,10 @@ pytestmark = pytest.mark.processes
 
 SDSM_DIRECTORY = Path(__file__).parents[3] / "shared/data/sdsm"
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
-# Detector 1 covers the roads, and detector 2 a spot inside a block.
+# Detector 1 covers the roads, and detector 2 a spot inside a block. No road user is ever seen
+# there, so without no_activity_s it would call constantly, like a failed adapter.
 ZONES = """
+no_activity_s = 300
 zones = [
   {kind = "vehicle", detector = 1, polygon_m = [[-39, 0], [0, 39], [39, 0], [0, -39]]},
   {kind = "vehicle", detector = 2, polygon_m = [[27, 27], [28, 27], [28, 28]]},

@@ -19,7 +19,7 @@ from polefuse.archive.layout import Unit
 from polefuse.archive.store import Store
 from polefuse.client import Client, ServiceUnavailableError
 from polefuse.client.connection import HistoryGap
-from polefuse.client.history import iterate_history
+from polefuse.client.history import HistoryReader
 from polefuse.simulation.real.ports import reserve_ports
 from tests.support.archive.scenes import MIDNIGHT, Archive, build_busy_scene, read_files
 from tests.support.archive.site import S3_ENVIRONMENT, TOKEN, ScriptedSite, SeaweedServer
@@ -29,6 +29,7 @@ from tests.support.process_cluster import Cluster
 from tests.support.process_cluster import wait_until as wait_for_value
 
 PERIOD = range(MIDNIGHT - 9000, MIDNIGHT + 1200)
+SHARDED_SITE = ["--set=site.intersections=3", "--set=cluster.sectors_per_shard=2"]
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +60,7 @@ def start_archiver(site, location, log_path, *options):
 
 async def read_history(urls, token, frames):
     async with Client(urls, token) as client:
-        events = iterate_history(client.connection, 0, urls, frames.start, frames.stop)
+        events = HistoryReader(client.connection, 0, urls).iterate_events(frames.start, frames.stop)
         return [event async for event in events]
 
 
@@ -116,6 +117,20 @@ def test_gap_needs_two_replicas_and_none_that_has_the_frames(site, tmp_path):
     assert float(metrics["polefuse_archive_lag_seconds"]) == pytest.approx(
         time.time() - PERIOD.stop / 10, abs=120
     )
+
+
+def test_reader_stays_with_the_replica_that_has_answered(site):
+    async def read_twice():
+        async with Client(site.urls, TOKEN) as client:
+            reader = HistoryReader(client.connection, 0, site.urls)
+            for frame in PERIOD[:2]:
+                assert [item[0] async for item in reader.iterate_events(frame, frame + 1)] == [
+                    frame
+                ]
+
+    site.down_replicas = {2}
+    asyncio.run(read_twice())
+    assert site.request_counts == {2: 1, 1: 2}
 
 
 def test_shards_divide_the_sectors_and_start_at_the_oldest_frame(site, tmp_path):
@@ -189,15 +204,30 @@ def test_real_nodes_report_the_gaps_before_their_start_and_of_expired_frames(tmp
 
 
 @pytest.mark.processes
-def test_run_archives_exactly_the_recorded_objects(tmp_path):
-    run_command("run", *SMALL_SITE, "--set=duration_s=3", "--archive", f"--output={tmp_path}")
+@pytest.mark.parametrize("options", [[], SHARDED_SITE, [*SHARDED_SITE, "--clock=virtual"]])
+def test_run_archives_exactly_the_recorded_objects(tmp_path, options):
+    options = [*SMALL_SITE, *options, "--set=duration_s=3", "--archive", f"--output={tmp_path}"]
+    run_command("run", *options)
     run = Archive(str(tmp_path))
     tracks, objects = (
         sorted((row["intersection"], row["frame"], row["id"]) for row in run.read_rows(name))
         for name in ("archive/tracks", "records/objects")
     )
     assert tracks == objects != []
-    assert {
-        row["observed_hours"]
-        for row in Archive(f"{tmp_path}/archive").run_query("conflicts", "--rank=rate")
-    } <= {"0.0008", "0.0007"}
+    # A busy machine can cause abstains, so the observed frames are compared with the recorded ones.
+    coverage = [
+        (row["intersection"], frame, row["state"] == "result")
+        for row in run.read_rows("archive/coverage")
+        for frame in range(
+            *(round(10 * row[name].timestamp()) for name in ("start_time", "stop_time"))
+        )
+    ]
+    assert sorted(coverage) == sorted(
+        {
+            (row["intersection"], row["frame"], row["status"] == "result")
+            for row in run.read_rows("records/deliveries")
+        }
+    )
+    if "--clock=virtual" in options:
+        rows = Archive(f"{tmp_path}/archive").run_query("conflicts", "--rank=rate")
+        assert {row["observed_hours"] for row in rows} <= {"0.0008", "0.0007"}

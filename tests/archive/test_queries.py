@@ -125,17 +125,41 @@ def test_conflicts_are_listed_worst_first_in_local_time(archive):
 
 def test_intersections_are_ranked_per_observed_hour(archive):
     def list_ranks(*options):
-        return [
-            (row["intersection"], row["conflicts"], row["conflicts_per_hour"][:4])
-            for row in archive.run_query("conflicts", *options)
-        ]
+        rows = archive.run_query("conflicts", *options)
+        for row in (row for row in rows if row["conflicts"]):
+            count = float(row["expected_conflicts"])
+            assert count == pytest.approx(int(row["conflicts"]), rel=0.1)
+            rate = count / float(row["observed_hours"])
+            assert float(row["conflicts_per_hour"]) == pytest.approx(rate, rel=1e-3)
+        return [(row["intersection"], row["conflicts"], row["observed_hours"][:5]) for row in rows]
 
-    assert list_ranks("--rank=rate") == [("0", "3", "3.82"), ("1", "1", "1.87")]
+    assert list_ranks("--rank=rate") == [("0", "3", "0.783"), ("1", "1", "0.533")]
     assert list_ranks("--rank=severity", "--kind=pedestrian") == [
-        ("1", "1", "2.44"),
-        ("0", "3", "3.82"),
+        ("1", "1", "0.408"),
+        ("0", "3", "0.783"),
     ]
-    assert list_ranks("--rank=rate", f"--to={PERIOD[9000]}") == [("0", "0", "0.0"), ("1", "", "")]
+    assert list_ranks("--rank=rate", f"--to={PERIOD[9000]}") == [
+        ("0", "0", "0.25"),
+        ("1", "", "0.0"),
+    ]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        [],
+        ["--kind=pedestrian"],
+        ["--kind=head_on"],
+        ["--intersection=id:0"],
+        ["--min-severity=3.5"],
+    ],
+    ids=str,
+)
+def test_ranking_from_the_totals_of_a_day_equals_that_from_its_episodes(archive, tmp_path, options):
+    copy = Archive(str(shutil.copytree(archive.location, tmp_path / "a")))
+    shutil.rmtree(tmp_path / "a/days")
+    options = ["--rank=rate", "--from=2024-10-03", "--to=2024-10-05", *options]
+    assert archive.run_query("conflicts", *options) == copy.run_query("conflicts", *options) != []
 
 
 @pytest.mark.parametrize(
@@ -210,4 +234,4 @@ def test_names_stay_text_in_a_spreadsheet():
 def test_sector_without_its_list_of_intersections_is_not_left_out(archive, tmp_path):
     copy = Archive(str(shutil.copytree(archive.location, tmp_path / "a")))
     shutil.rmtree(tmp_path / "a/intersections")
-    assert "intersections/sector-0-* is missing" in copy.get_error("conflicts", "--rank=rate")
+    assert "intersections/shard-0-* is missing" in copy.get_error("conflicts", "--rank=rate")

@@ -129,7 +129,7 @@ def test_duckdb_reads_each_table_as_it_is(tmp_path, expected_files):
         (count, count)
     ]
     assert query(
-        "SELECT date::VARCHAR, sector, sum(volume) FROM {} WHERE movement = 'left' GROUP BY ALL",
+        "SELECT date::VARCHAR, shard, sum(volume) FROM {} WHERE movement = 'left' GROUP BY ALL",
         "counts",
     ) == [("2024-10-03", 0, 7)]
     assert query("SELECT intersection, kind FROM {}", "conflicts") == [(1, "pedestrian")]

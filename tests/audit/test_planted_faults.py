@@ -355,6 +355,17 @@ def test_occupied_zone_without_a_call_is_reported():
     assert "ntcip wrong call" in recording.find_violated_checks()
 
 
+@pytest.mark.parametrize(("abstain_count", "is_wrong"), [(7, False), (0, True)])
+def test_call_may_outlast_its_result_only_during_abstains(abstain_count, is_wrong):
+    recording, frame = Recording(), KEY[1]
+    bodies = recording.history.bodies
+    bodies[str(frame - 8)] = build_body(frame - 8, objects=[CAR | {"x_m": 2}])
+    for earlier in range(frame - abstain_count, frame):
+        bodies[str(earlier)] = build_body(earlier, status="abstain", objects=[])
+    recording.history.adapter_events["ntcip", 0] = [(frame * FRAME_NS, 2)]
+    assert ("ntcip wrong call" in recording.find_violated_checks()) == is_wrong
+
+
 def test_receipt_times_include_the_clock_offset():
     history = History()
     history.add_event("watched", 0, 0, 0, 0, 300)

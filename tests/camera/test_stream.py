@@ -53,6 +53,16 @@ def test_video_file_that_repeats_is_not_frozen(tmp_path, caplog):
     assert "camera north: working" in caplog.text and "is frozen" not in caplog.text
 
 
+def test_pipeline_is_blind_soon_after_an_encoded_picture_freezes(tmp_path, caplog):
+    live = [draw_scene(index, 15 + 0.15j * index) for index in range(17)]
+    write_video(tmp_path / "video.mp4", live + 40 * live[-1:])  # shorter than freeze_timeout_s
+    path = write_camera_file(tmp_path, "video.mp4")
+    list(take_snapshots(path))
+    pipeline = CameraPipeline(path, DetectionEncoder(load_bundle("detections"), 0))
+    with pipeline.run_threads(threading.Event()):
+        wait_until(lambda: "blind, because its image is frozen" in caplog.text, 60)
+
+
 def publish_scene(port, stop_event):
     container, stream = open_video_output(
         f"rtsp://127.0.0.1:{port}/north", format="rtsp", options={"rtsp_transport": "tcp"}

@@ -3,14 +3,17 @@ import re
 import subprocess
 import sys
 import tomllib
+from operator import attrgetter
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from polefuse import __version__
 from polefuse.cli.init import STORED_BYTES_PER_RESULT
-from polefuse.config.site_directory import SiteDirectory
+from polefuse.config.site_directory import SiteDirectory, write_site_directory
 from tests.support.process_cluster import Cluster, wait_until
+from tests.support.sites import build_test_site
 
 ROOT = Path(__file__).parents[2]
 POLES_PATH = ROOT / "examples/poles.csv"
@@ -43,6 +46,29 @@ def test_directory_named_like_a_shipped_bundle_is_not_used(tmp_path, monkeypatch
     monkeypatch.chdir(tmp_path)
     run_init(POLES_PATH, tmp_path, "--bundle", "dense")
     assert tomllib.loads((tmp_path / "site.toml").read_text())["bundle"] == "dense"
+
+
+def test_site_from_another_site_has_its_sectors_in_shards(tmp_path):
+    source = build_test_site(sector_count=4, bundle="dense", range_m=100.0)
+    first, *others = source.sectors
+    first = replace(first, budget_mbit_s=3.0, removed_intersection_ids=(70,))
+    emptied = replace(first, id=4, intersections=(), removed_intersection_ids=(71,))
+    emptied = replace(emptied, removed_pole_ids=(900,))
+    source = replace(source, sectors=(first, *others, emptied))
+    old_directory = write_site_directory(tmp_path / "old", source)
+    assert (
+        "2 shard(s)" in run_init(tmp_path / "old", tmp_path / "new", "--sectors-per-shard=2").stdout
+    )
+    directory = SiteDirectory(tmp_path / "new")
+    site = directory.load_site()
+    get_fields = attrgetter("id", "name", "intersections", "budget_mbit_s", "used_intersection_ids")
+    assert list(map(get_fields, site.radio_sectors)) == list(map(get_fields, source.sectors[:4]))
+    assert (site.bundle, site.range_m) == ("dense", 100) and site.id != source.id
+    assert directory.load_pole_keys([0]) != old_directory.load_pole_keys([0])
+
+    first = replace(first, bundle_hashes=("0" * 32,))
+    old_directory.save_site(replace(source, sectors=(first, *others)))
+    assert "select one with --bundle" in run_init(tmp_path / "old", tmp_path / "third").stderr
 
 
 def test_spreadsheet_export_gives_the_same_site(tmp_path):

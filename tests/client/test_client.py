@@ -94,7 +94,7 @@ def test_unreachable_replica_is_replaced_by_a_new_route(monkeypatch):
                 first_frame, urls[2] = await anext(results), new_url
                 return first_frame, await anext(results)
 
-    monkeypatch.setattr("polefuse.client.subscription._ROUTE_LIFETIME_RANGE_S", (0.6, 0.6))
+    monkeypatch.setattr("polefuse.client.subscription.ROUTE_LIFETIME_RANGE_S", (0.6, 0.6))
     assert run_against_replicas([[1], [1], [2]], replace_third_replica) == (1, 2)
 
 

@@ -3,6 +3,7 @@
 import msgspec
 
 from polefuse.config.pole_edits import replace_poles
+from polefuse.config.site_edits import set_range
 from polefuse.config.topology import build_topology
 from polefuse.server.api.openapi import _OPERATIONS
 from tests.support.server.configuration_rounds import SITE
@@ -22,7 +23,8 @@ def test_no_answer_has_a_field_that_a_released_client_rejects():
         for name, schema in schemas.items()
         if name in RELEASED_FIELDS or schema.get("additionalProperties") is False
     }
-    fields["Pole"] -= {"key_salt", "latency_ms"}  # The next test shows that neither is encoded.
+    fields["Pole"] -= {"key_salt", "latency_ms"}  # The next tests show that none is encoded.
+    fields["Intersection"] -= {"range_m", "approaches_m"}
     assert fields == RELEASED_FIELDS
 
 
@@ -32,3 +34,9 @@ def test_topology_omits_the_key_salt_and_the_latency_of_a_pole():
     intersection = msgspec.to_builtins(topology)["sectors"][0]["intersections"][0]
     assert intersection["poles"][0].keys() == RELEASED_FIELDS["Pole"]
     assert topology == build_topology(SITE)
+
+
+def test_topology_omits_the_range_of_an_intersection():
+    topology = build_topology(set_range(SITE, 150, ["id:0"]))
+    intersection = msgspec.to_builtins(topology)["sectors"][0]["intersections"][0]
+    assert intersection.keys() == RELEASED_FIELDS["Intersection"]

@@ -62,3 +62,40 @@ def test_spare_covers_two_equally_slow_paths():
 def test_brief_delay_of_all_replicas_opens_no_spare():
     for seed in range(40):
         assert list_spare_frames(lambda _, frame: frame - 3 * (frame % 50 == 0), seed=seed) == []
+
+
+def list_selections(get_delivered_frame, get_slow_replica):
+    """Return the followed replicas by frame, as a sorted string."""
+    selector, newest_frames, selections = ReplicaSelector(Random(0)), {}, [""]
+    for frame in range(300):
+        for replica in (selected := selections[-1]):
+            if (delivered := get_delivered_frame(replica, frame)) is not None:
+                newest_frames[replica] = delivered
+        if frame % 5 == 0:
+            slow_replica = get_slow_replica(frame)
+            selected = selector.select_replicas(
+                "abc", newest_frames, frame / 10, slow_replica=slow_replica
+            )
+        selections.append("".join(sorted(selected)))
+    return selections[1:]
+
+
+def test_slow_replica_is_left_only_after_its_successor_is_opened():
+    selections = list_selections(lambda _, frame: frame, lambda frame: "a" * (100 <= frame < 200))
+    assert selections[:200] == ["ab"] * 100 + ["abc"] * 5 + ["bc"] * 95
+    assert selections[200] == "abc" and selections[-1] == "ab"
+
+
+def test_slow_replica_does_not_stand_in_for_a_dead_one():
+    selections = list_selections(
+        lambda replica, frame: None if replica == "a" and frame > 50 else frame,
+        lambda frame: "b" * (frame >= 100),
+    )
+    assert selections[90] == "abc" and set(selections[100:]) == {"ac"}
+
+
+def test_slow_replica_is_followed_while_no_other_one_delivers():
+    selections = list_selections(
+        lambda replica, frame: frame if replica == "b" or frame <= 100 else None, lambda _: "b"
+    )
+    assert selections == ["ac"] * 105 + ["abc"] * 195

@@ -181,3 +181,14 @@ def test_limited_token_never_gets_a_whole_outcome(token, accept, expected):
                 return str(error)
 
     assert expected in asyncio.run(read_media_type())
+
+
+def test_route_names_the_slow_member_only_at_a_replica():
+    async def fetch_slow_urls():
+        async with connect_client("unlimited") as (replica, client, _):
+            replica.drivers[0].find_slow_member = replica.drivers[1].find_slow_member = lambda: 0
+            del replica.drivers[1]
+            routes = [await client.connection.find_route(key) for key in (0, 9)]
+            assert [route.slow_url for route in routes] == [replica.url, None]
+
+    asyncio.run(fetch_slow_urls())

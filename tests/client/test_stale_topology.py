@@ -165,7 +165,7 @@ def test_healthy_subscription_follows_a_new_order_of_the_replicas(monkeypatch):
 
     stream_format = StreamFormat("", iterate_results, lambda _: 0, parse_result)
     monkeypatch.setattr("polefuse.client.client.BINARY_FORMAT", stream_format)
-    monkeypatch.setattr("polefuse.client.subscription._ROUTE_LIFETIME_RANGE_S", (0.5, 1))
+    monkeypatch.setattr("polefuse.client.subscription.ROUTE_LIFETIME_RANGE_S", (0.5, 1))
     monkeypatch.setattr("polefuse.client.replica_selection._SPARE_HOLD_S", 0.5)
     replicas, open_urls = list(TOPOLOGY.sectors[0].replicas), []
     run_client(lambda _: SectorRoute(0, 0, replicas), reorder_replicas)

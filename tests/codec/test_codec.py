@@ -122,8 +122,7 @@ def test_variances_are_calibrated_at_every_rate(bundle):
         # With few bits, the error depends on where the lanes lie within the cells.
         tolerance = {2: 0.5, 3: 0.2}.get(quality.rate, 0.15)
         assert quality.heading_variance_ratio == pytest.approx(1, abs=tolerance)
-        tolerance = {64: 0.25}.get(quality.rate, 0.15)
-        assert quality.speed_variance_ratio == pytest.approx(1, abs=tolerance)
+        assert quality.speed_variance_ratio == pytest.approx(1, abs=0.15)
         assert quality.added_position_error_m == pytest.approx(variance**0.5, rel=0.2, abs=0.01)
         assert quality.added_position_error_m <= 1.15 * variance**0.5 + 1e-4
         assert quality.modality_error_fraction < 0.001

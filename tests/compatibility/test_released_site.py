@@ -107,16 +107,22 @@ class ReleasedCluster(Cluster):
             return not any(replica["missing_frame_count"] for replica in replicas)
 
         wait_until(lambda: all(map(is_caught_up, self.processes)))
-        first_frames = {}  # Each sector has one intersection, of the same ID.
+        ranges = []  # Each sector has one intersection, of the same ID. Lost frames split a range.
         for result in map(json.loads, self.expected.splitlines()):
-            first_frames.setdefault(result["intersection"], result["frame"])
-        paths = [
-            f"/v1/sectors/{sector}/history?first_frame={frame}&last_frame={self.last_frame}"
-            for sector, frame in first_frames.items()
-        ]
+            sector, frame = result["intersection"], result["frame"]
+            if ranges and (ranges[-1][0], ranges[-1][2]) == (sector, frame - 1):
+                ranges[-1][2] = frame
+            else:
+                ranges.append([sector, frame, frame])
+        path = "/v1/sectors/{}/history?first_frame={}&last_frame={}"
+        paths = [path.format(*item) for item in ranges]
         for node in self.site.nodes:
             history = b"".join(self.fetch_saved(node.get_api_url(), path) for path in paths)
             assert history.splitlines() == self.expected.splitlines()
+
+    def check_map(self):
+        if (path := self.path / "map.geojson").exists():  # from 0.4.0
+            assert self.run_command("map", "get").stdout == path.read_text()
 
 
 @pytest.fixture(autouse=True)
@@ -124,20 +130,21 @@ def set_host_directory(tmp_path, monkeypatch):
     monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "cache"))
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_released_site_rereads_identically_and_can_be_changed_and_rebuilt(tmp_path, version):
     cluster = ReleasedCluster(tmp_path, version)
     results = list(map(json.loads, cluster.expected.splitlines()))
     assert {item["abstain_reason"] for item in results} >= {None, "outage", "no_evidence"}
     with cluster:
         cluster.check_history()
+        cluster.check_map()
         cluster.run_command("site", "set-budget", 1, 2)
     shutil.rmtree(tmp_path / "node-2")
     with cluster:
         cluster.check_history()
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0"])
 def test_released_backup_restores_results_and_revocations(tmp_path, version):
     cluster = ReleasedCluster(tmp_path, version)
     shutil.rmtree(tmp_path / "cache")
@@ -151,11 +158,12 @@ def test_released_backup_restores_results_and_revocations(tmp_path, version):
         cluster.run_command("site", "restore", "--keep-credentials", "--yes")
         cluster.wait_until_ready()
         cluster.check_history()
+        cluster.check_map()
         headers = {"Authorization": f"Bearer {(tmp_path / 'revoked.token').read_text().strip()}"}
         assert {cluster.fetch(url, "/v1/site", headers)[0] for url in cluster.get_urls()} == {401}
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_released_volumes_are_imported(tmp_path, version):
     cluster = ReleasedCluster(tmp_path, version)
     names = [node.name for node in cluster.site.nodes]

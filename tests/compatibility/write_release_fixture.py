@@ -1,6 +1,7 @@
 """Write a release fixture: a site directory, its data directories, and the JSON that they serve.
 
-It also holds a backup of each node, the host records, and the change times of the identity files.
+It also holds a backup of each node, the host records, the change times of the identity files, the
+map, an archive with its counts, and the fingerprints of the formats, which marks them as released.
 
 Run it with the interpreter of the release: python write_release_fixture.py OUTPUT.tar.xz
 It omits the certificates, which expire, and the disk reserves. Its credentials protect nothing.
@@ -22,32 +23,36 @@ from pathlib import Path
 from polefuse.config.site_directory import SiteDirectory
 
 POLEFUSE = [sys.executable, "-P", "-m", "polefuse"]
+ROOT = Path(__file__).parents[2]
 SCENARIO = """
 duration_s = 8
-site = { intersections = 2, intersections_per_sector = 1 }
-cluster = { workers_per_node = 1 }
+site = { intersections = 3, intersections_per_sector = 1 }
+cluster = { workers_per_node = 1, sectors_per_shard = 2 }
 traffic = { mean_objects = 10, hazards_per_minute = 20 }
 events = [
     { at_s = 0, kind = "set_budget", sector = 0, budget_mbit_s = 1 },
-    { at_s = 0, kind = "set_bundle", sector = 1, bundle = "dense" },
+    { at_s = 0, kind = "set_bundle", sector = 2, bundle = "dense" },
+    { at_s = 5, kind = "pause_node", node = 0, duration_s = 1.5 },
+    { at_s = 5, kind = "pause_node", node = 1, duration_s = 1.5 },
 ]
 """
 RESTART_DURATION_S = 20
+# The last two belong to the simulated disk.
+OMITTED_SUFFIXES = (".pem", "ca.key", "reserve", ".durable", ".unsynced")
 
 
 def fetch_history(directory, last_frame):
     site, token = directory.load_site(), directory.load_token("subscriber")
-    for sector in site.sectors:
-        for first_frame in range(site.first_frame, last_frame):
-            url = f"{site.get_replica_urls(sector)[0]}/v1/sectors/{sector.id}/history"
-            url += f"?first_frame={first_frame}&last_frame={last_frame}"
-            request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+    for sector in site.radio_sectors:
+        url = f"{site.get_replica_urls(sector)[0]}/v1/intersections/{sector.id}/results"
+        for frame in range(site.first_frame, last_frame + 1):
+            headers = {"Authorization": f"Bearer {token}"}
             try:
+                request = urllib.request.Request(f"{url}/{frame}", headers=headers)
                 with urllib.request.urlopen(request) as response:
-                    yield response.read()
-                break
+                    yield response.read().rstrip() + b"\n"
             except urllib.error.HTTPError as error:
-                assert error.code == 404  # before the sector's history began
+                assert error.code in (404, 410)  # before the history began, or during the restart
 
 
 def run_command(*arguments):
@@ -67,14 +72,15 @@ def save_host_state(path, data_paths):
 
 
 def write_fixture(path, archive_path):
-    os.environ["CACHE_DIRECTORY"] = str(path / "cache")
+    os.environ["POLEFUSE_HOST_DIRECTORY"] = str(path / "cache")
     (path / "scenario.toml").write_text(SCENARIO)
     # Exit status 1 and 3 report late results on a busy machine, which are as good for a fixture.
-    completed = subprocess.run([*POLEFUSE, "run", path / "scenario.toml", "--output", path / "run"])
+    command = [*POLEFUSE, "run", path / "scenario.toml", "--archive", "--output", path / "run"]
+    completed = subprocess.run(command)
     assert completed.returncode in (0, 1, 3)
     directory = SiteDirectory(path / "run" / "site")
     data_paths = [path / "run" / "nodes" / node.name for node in directory.load_site().nodes]
-    # A restart without poles adds an outage and abstains to the history.
+    # A restart without poles adds lost frames and abstains to the history.
     command = [*POLEFUSE, "serve", "--site", directory.path]
     nodes = [
         subprocess.Popen([*command, "--node", item.name, "--data", item]) for item in data_paths
@@ -85,6 +91,8 @@ def write_fixture(path, archive_path):
         token = run_command("keys", "add-token", "cabinet", "--site", directory.path)
         (path / "revoked.token").write_bytes(token)
         run_command("keys", "revoke-token", "cabinet", "--site", directory.path)
+        run_command("map", "set", ROOT / "examples/map.geojson", "--site", directory.path)
+        run_command("map", "get", "--output", path / "map.geojson", "--site", directory.path)
         for item in data_paths:
             run_command("backup", "--data", item, "--output", path / "backups" / item.name)
     finally:
@@ -95,10 +103,14 @@ def write_fixture(path, archive_path):
     assert any(json.loads(line)["hazards"] for line in expected.splitlines())
     (path / "expected.jsonl").write_bytes(expected)
     save_host_state(path, data_paths)
-    names = ("expected.jsonl", "revoked.token", "backups", "host-records", "change-times.json")
+    counts = run_command("counts", path / "run/archive", "--bin=total", "--time-zone=UTC")
+    (path / "counts.csv").write_bytes(counts)
+    shutil.copy(ROOT / "tests/formats.json", path)
+    names = ["expected.jsonl", "revoked.token", "backups", "host-records", "change-times.json"]
+    names += ["map.geojson", "run/archive", "counts.csv", "formats.json"]
 
     def filter_member(member):
-        return None if member.name.endswith((".pem", "ca.key", "reserve")) else member
+        return None if member.name.endswith(OMITTED_SUFFIXES) else member
 
     with tarfile.open(archive_path, "w:xz") as archive:
         for item in (directory.path, *data_paths, *(path / name for name in names)):

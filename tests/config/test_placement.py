@@ -138,3 +138,11 @@ def test_each_step_keeps_two_replicas_of_every_sector(seed):
             assert len(set(old.replicas) & set(new.replicas)) >= 2
             assert new.replicas[0] in old.replicas
             assert old.replicas[0] in new.replicas + new.retiring
+
+
+def test_large_sectors_of_a_worker_get_different_phases_in_every_role():
+    phases = defaultdict(list)
+    for sector in build_test_site(8, 50, build_nodes(3)).sectors:
+        for replica in sector.replicas:
+            phases[replica].append(sector.phase_ms)
+    assert all(len({*values}) == len(values) == 4 for values in phases.values())

@@ -322,7 +322,28 @@ def test_links_survive_the_removal_of_poles_and_intersections(page, tmp_path):
         page.goto(f"{cluster.urls[0]}/#intersection=1&frame={frame}")
         expect(page.locator("#intersection-name")).to_have_text("Intersection 1 (removed)")
         expect_frame(page, frame)
-        expect(page.locator("#poles > :not(.neighbour)").first).to_contain_text("removed")
+        names = [f"Pole {pole}" for pole in range(4, 8)]
+        expect(page.locator("#poles > :not(.neighbour)")).to_contain_text(names)
+
+
+def test_saved_frame_shows_the_poles_of_its_time(page, tmp_path):
+    with start_cluster(tmp_path, "site.intersections=1") as cluster:
+        page.goto(cluster.address)
+        rows = page.locator("#poles > :not(.neighbour)")
+        expect(rows.first).to_contain_text(re.compile(r"[1-9]\d* tokens"))
+        frame, label = read_displayed_frame(page), rows.first.locator("> :first-child").inner_text()
+        cluster.run_command("site", "remove-poles", "id:0")
+        expect(rows).to_have_count(3)
+        page.goto(f"{cluster.urls[0]}/#intersection=0&frame={frame}")
+        expect_frame(page, frame)
+        expect(rows.first).to_contain_text(label)
+        expect(rows).to_have_count(4)
+        expect(page.locator("#layout-notice")).to_be_hidden()
+
+        for budget in (17, 18):  # The replicas keep the layouts of three revisions.
+            cluster.run_command("site", "set-budget", "0", str(budget))
+        page.reload()
+        expect(page.locator("#layout-notice")).to_be_visible()
 
 
 def test_old_results_are_not_live(page, cluster):
@@ -336,6 +357,13 @@ def test_unanswered_status_is_stale_before_it_times_out(page, cluster):
     select_intersection(page)
     page.route("**/v1/status", lambda route: None)
     page.wait_for_selector("main:has(#nodes .badge:text('stale')) #ranking .badge:text('no data')")
+
+
+def test_hung_node_gets_the_banner_before_its_requests_time_out(page, cluster):
+    page.goto(cluster.address)
+    select_intersection(page)
+    page.route(f"{cluster.urls[1]}/v1/status", lambda route: None)
+    expect(page.locator("#banner")).to_contain_text("Not responding: node-1.")
 
 
 def test_seven_windows_all_show_results(browser, cluster):

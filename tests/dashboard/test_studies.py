@@ -2,10 +2,13 @@
 
 import contextlib
 import csv
+import itertools
 import re
 import socket
+import time
 
 import msgspec
+import pyarrow.parquet as pq
 import pytest
 
 pytest.importorskip("playwright")
@@ -176,7 +179,7 @@ def test_up_links_to_its_studies_and_archives_its_last_seconds(page, tmp_path):
         page.goto(process.stdout.readline().split()[1].decode())
         log_path = tmp_path / "nodes/archiver.log"
         wait_until(
-            lambda: all(text in log_path.read_text() for text in ("Studies:", "sector_resumed")),
+            lambda: all(text in log_path.read_text() for text in ("Studies:", "shard_resumed")),
             300,
         )
         page.click("#studies-link")
@@ -184,8 +187,15 @@ def test_up_links_to_its_studies_and_archives_its_last_seconds(page, tmp_path):
         expect(page.locator("#banner:visible, #ranking .name")).to_have_text(
             re.compile("no frames yet|Intersection 0")
         )
-        page.wait_for_timeout(2000)
-    assert (
-        Archive(f"{tmp_path}/archive").run_query("conflicts", "--rank=rate")[0]["observed_share"]
-        == "1.0"
-    )
+        page.wait_for_timeout(1000)
+        running_s = time.time()
+        page.wait_for_timeout(1000)
+    # A busy machine abstains in some frames. Those are archived too, but count as unobserved.
+    rows = pq.read_table(tmp_path / "archive/coverage").sort_by("start_time").to_pylist()
+    assert all(row["stop_time"] == later["start_time"] for row, later in itertools.pairwise(rows))
+    assert rows[-1]["stop_time"].timestamp() > running_s
+    assert not {row["state"] for row in rows} & {"expired", "lost"}
+    durations_s = [(row["stop_time"] - row["start_time"]).total_seconds() for row in rows]
+    observed_s = sum(itertools.compress(durations_s, (row["observes_vehicles"] for row in rows)))
+    [rank] = Archive(f"{tmp_path}/archive").run_query("conflicts", "--rank=rate")
+    assert 0 < float(rank["observed_share"]) == pytest.approx(observed_s / sum(durations_s), 1e-3)

@@ -377,3 +377,14 @@ def test_standing_road_user_of_one_pole_gets_an_alarm(class_index, offset_m, is_
     ]
     alarm_count = DisagreeingSite(Case(), users, hide_obstacle).count_errors(9)["alarm"]
     assert alarm_count >= 10 if is_collision else alarm_count == 0
+
+
+def test_pedestrian_that_one_pole_always_mislabels_is_published_once():
+    def change_labels(is_first, detections):
+        return [item | {"class": "cyclist"} if is_first else item for item in detections]
+
+    users = [RoadUser(PEDESTRIAN, 1, 0, create_path(-6 - 15j, 1.4))]
+    for seed in range(8):
+        site = DisagreeingSite(Case(seed, duration_s=10, noise_m=0.5), users, change_labels)
+        counts = site.count_errors(10)
+        assert counts["false"] <= ERROR_LIMITS["false"] * counts["road_user"], f"seed {seed}"

@@ -74,10 +74,11 @@ def test_camera_whose_delay_varies_does_not_displace_a_car(late_pole):
 
 
 @pytest.mark.parametrize(
-    ("point", "pole_count"), [(NEAR_EDGE, 2), (NEAR_EDGE, 4), (NEAR_CORNER, 4)]
+    ("point", "pole_count", "seed"),
+    [(NEAR_EDGE, 2, 0), (NEAR_EDGE, 4, 0), *((NEAR_CORNER, 4, seed) for seed in (0, 1, 4, 8))],
 )
-def test_cameras_that_report_the_near_side_duplicate_no_vehicle(point, pole_count):
-    site = create_near_side_site(Case(duration_s=20, pole_count=pole_count), point)
+def test_cameras_that_report_the_near_side_duplicate_no_vehicle(point, pole_count, seed):
+    site = create_near_side_site(Case(seed, duration_s=20, pole_count=pole_count), point)
     site.run_frames(80)  # the first cars come into view at 3 s
     check_site(site, limits=LIMITS)
     assert site.get_evidence()["reference_point"] == point

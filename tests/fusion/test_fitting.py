@@ -70,7 +70,9 @@ def test_service_and_training_compute_the_same_outputs(examples):
     expected = SlotPass(NETWORKS, memory, features[:, None], is_first[:, None]).outputs
     actual = np.zeros_like(expected)
     run_slot_network(tile_networks(NETWORKS), features, actual, is_first)
-    np.testing.assert_allclose(actual, expected, atol=1e-3)
+    # The service rounds inputs to steps of 0.001 and weights to about half of that.
+    assert np.sqrt(np.mean((actual - expected) ** 2)) < 3e-3
+    np.testing.assert_allclose(actual, expected, atol=0.05)
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""A detector can report a vehicle's heading reversed for its whole track."""
+"""A detector can report a vehicle's heading reversed for its whole track, or across it."""
 
 import math
 
@@ -8,6 +8,7 @@ import pytest
 from polefuse.constants import CAR
 from tests.support.fusion.detection_site import Case
 from tests.support.fusion.detection_sweep import DisagreeingSite
+from tests.support.fusion.mirrored_headings import run_mirrored_turn
 from tests.support.fusion.signal_traffic import STEP_S, RoadUser
 
 TIMES_S = STEP_S * np.arange(round(20 / STEP_S))
@@ -39,7 +40,24 @@ def test_creeping_car_faces_forwards_after_ten_metres():
     assert_facing_east(create_site(2 * TIMES_S - 20, math.pi).run_frames(100)[60:])
 
 
+def test_turning_car_whose_reported_heading_does_not_turn_faces_along_its_course():
+    courses_rad = np.interp(TIMES_S, [5, 9], [0, math.pi / 2])
+    path_m = 4 * STEP_S * np.exp(1j * courses_rad).cumsum() - 25 - 10j
+    outcomes = create_site(path_m, 0).run_frames(120)[20:]
+    headings_rad = np.concatenate([item.objects.heading_rad for item in outcomes])
+    velocities_m_s = np.concatenate([item.objects.velocity_xy_m_s for item in outcomes]) @ [1, 1j]
+    assert len(headings_rad) == len(outcomes) and np.angle(velocities_m_s[-1]) > 1.3
+    assert np.cos(headings_rad - np.angle(velocities_m_s)).min() > 0.6
+
+
 @pytest.mark.parametrize("forward_m_s", [0, 5])
 def test_car_that_reverses_slowly_keeps_its_reported_heading(forward_m_s):
     speeds_m_s = np.interp(TIMES_S, [2, 4, 5, 6], [forward_m_s, 0, 0, -1.5])
     assert_facing_east(create_site(STEP_S * speeds_m_s.cumsum(), 0).run_frames(110)[10:])
+
+
+def test_car_with_mirrored_headings_faces_forwards_8_s_after_a_slow_turn():
+    objects = run_mirrored_turn()[-1].objects
+    velocities_m_s = objects.velocity_xy_m_s @ [1, 1j]
+    assert len(velocities_m_s) == 1 and abs(velocities_m_s[0] - 2.5j) < 0.5
+    assert math.sin(objects.heading_rad[0]) > 0.9

@@ -6,7 +6,7 @@ import pytest
 from polefuse.constants import CAR, PEDESTRIAN
 from tests.support.fusion.detection_site import Case, DetectionSite
 from tests.support.fusion.signal_traffic import STEP_S, RoadUser
-from tests.support.fusion.starting_vehicles import check_starts, measure_starts
+from tests.support.fusion.starting_vehicles import check_starts
 
 CONTACT_S = 5
 
@@ -17,12 +17,9 @@ def test_car_that_starts_towards_a_pedestrian_raises_an_alarm(rate_hz, seed):
     check_starts(seed, rate_hz)
 
 
-def test_nine_of_ten_hard_starts_at_2_hz_raise_an_alarm():
-    case = Case(pole_count=2, scores=(0.7, 0.95), rates_hz=(2,), delays_s=(0.1,))
-    runs = [measure_starts(case._replace(seed=seed), acceleration_m_s2=3) for seed in range(8)]
-    leads_s, errors_m = np.concatenate(runs, axis=1)
-    assert (leads_s < 0).sum() <= 2
-    assert errors_m.max() < 2
+@pytest.mark.parametrize("seed", range(8))
+def test_hard_start_at_2_hz_raises_an_alarm_before_the_contact(seed):
+    check_starts(seed, rate_hz=2)
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -1,8 +1,10 @@
 """Wrong objects and alarms, and accuracy below the promised one."""
 
 import numpy as np
+import pytest
 
 from polefuse.constants import CAR, PEDESTRIAN
+from polefuse.fusion.vehicle_boxes.reference_points import NEAR_CORNER
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
 from tests.support.fusion.ambiguous_detections import (
     count_objects_from_disjoint_views,
@@ -12,10 +14,10 @@ from tests.support.fusion.ambiguous_detections import (
 from tests.support.fusion.calibration import fuse_batches, simulate_world
 from tests.support.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.support.fusion.detection_sweep import (
-    ERROR_LIMITS,
     DisagreeingSite,
     check_site,
 )
+from tests.support.fusion.near_sides import create_near_side_site
 from tests.support.fusion.signal_traffic import RoadUser
 from tests.support.known_issues import mark_known_issue
 from tests.support.simulation.virtual_run import compute_report
@@ -57,18 +59,6 @@ def test_waiting_car_whose_opposite_ends_two_poles_report_is_published_once():
     assert count_objects_from_disjoint_views(CAR, 2.8) == 1
 
 
-@mark_known_issue("noisy tokens with the other label can start a second slot")
-def test_pedestrian_that_one_pole_always_mislabels_is_published_once():
-    def change_labels(is_first, detections):
-        return [item | {"class": "cyclist"} if is_first else item for item in detections]
-
-    users = [RoadUser(PEDESTRIAN, 1, 0, create_path(-6 - 15j, 1.4))]
-    for seed in range(8):
-        site = DisagreeingSite(Case(seed, duration_s=10, noise_m=0.5), users, change_labels)
-        counts = site.count_errors(10)
-        assert counts["false"] <= ERROR_LIMITS["false"] * counts["road_user"], f"seed {seed}"
-
-
 @mark_known_issue("a 2 Hz sensor with misses gives too few images of some road users")
 def test_slow_site_with_misses_and_clutter_publishes_its_traffic():
     check_site(DetectionSite(draw_case(71061, miss_probability=0.2, clutter_probability=0.3)))
@@ -77,3 +67,21 @@ def test_slow_site_with_misses_and_clutter_publishes_its_traffic():
 @mark_known_issue("the slot of a car that has left takes a false detection, and is listed again")
 def test_site_with_misses_and_clutter_lists_no_car_that_has_left():
     check_site(DetectionSite(draw_case(71002, miss_probability=0.2, clutter_probability=0.3)))
+
+
+@mark_known_issue("a wrong reference point or axis moves a vehicle's centre by metres")
+@pytest.mark.parametrize(("seed", "duration_s"), [(6, 20), (4812, 30), (4815, 30)])
+def test_cameras_that_report_the_near_corner_of_long_vehicles_place_them_right(seed, duration_s):
+    site = create_near_side_site(Case(seed, duration_s), NEAR_CORNER)
+    site.run_frames(80)
+    check_site(site, limits={"missed": 0.02, "false": 0.02, "misplaced": 0.02})
+
+
+@mark_known_issue("about one of 25 such pedestrians is briefly listed twice")
+def test_pedestrian_that_one_pole_always_mislabels_is_never_listed_twice():
+    def change_labels(is_first, detections):
+        return [item | {"class": "cyclist"} if is_first else item for item in detections]
+
+    users = [RoadUser(PEDESTRIAN, 1, 0, create_path(-6 - 15j, 1.4))]
+    site = DisagreeingSite(Case(4829, duration_s=10, noise_m=0.5), users, change_labels)
+    assert not site.count_errors(10)["false"]

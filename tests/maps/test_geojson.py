@@ -5,6 +5,7 @@ import math
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from polefuse.errors import InputError
 from polefuse.maps.geojson import MAX_FEATURE_COUNT, MapReader
@@ -54,6 +55,27 @@ def test_table_editor_may_write_text_empty_cells_styles_and_heights():
     assert [feature["properties"].pop("stroke-width") for feature in actual] == [2] * 4
     assert actual == read_features(format_collection(build_features()))
     assert not change.unused_keys
+
+
+def test_keys_match_in_any_case():
+    features = build_features()
+    for feature in features:
+        feature["properties"] = {key.upper(): item for key, item in feature["properties"].items()}
+    expected = read_features(format_collection(build_features()))
+    assert read_features(format_collection(features)) == expected
+
+
+def test_intersection_name_matches_with_padding_and_decomposed_accents():
+    reader = MapReader([replace(build_intersection(0), name="Pe\u00f1a")])
+    feature = build_feature("ignore", ZONE_M)
+    feature["properties"]["intersection"] = "Pen\u0303a "
+    reader.add_text("map", format_collection([feature]))
+    assert list(reader.build_change().arrays) == [0]
+
+
+def test_empty_file_is_named_as_such():
+    with pytest.raises(InputError, match="it is empty"):
+        read_change("\r\n")
 
 
 def test_unknown_properties_are_kept_and_reported():
@@ -174,3 +196,23 @@ def test_features_are_related_by_their_positions():
 def test_example_is_valid():
     change = read_change((Path(__file__).parents[2] / "examples/map.geojson").read_text())
     assert list(change.arrays) == [0] and not change.unused_keys
+
+
+def test_processes_validate_a_large_map_like_one(monkeypatch):
+    def read_map(bad_ids=()):
+        reader = MapReader(centres := [build_intersection(key) for key in range(200)])
+        features = [
+            build_feature(
+                "ignore", build_rectangle(0, 0, 5, 5 * (item.id not in bad_ids)), item, a=1
+            )
+            for item in centres
+        ]
+        reader.add_text("map.geojson", format_collection(features))
+        return reader.build_change()
+
+    monkeypatch.setattr("polefuse.parallel.count_cores", lambda: 1)
+    expected = read_map()
+    monkeypatch.setattr("polefuse.parallel.count_cores", lambda: 2)
+    assert read_map() == expected
+    with pytest.raises(InputError, match=r"feature 71 \(.*has no area"):
+        read_map(bad_ids=(70, 160))

@@ -6,9 +6,10 @@ import math
 import random
 
 import msgspec
+import numpy as np
 import pytest
 
-from polefuse.maps.proposals import MapProposer, Sighting
+from polefuse.maps.proposals import SIGHTING, propose_features
 from tests.support.adapters.virtual_signal import build_context
 from tests.support.maps import build_map, format_collection, read_change
 
@@ -23,25 +24,27 @@ def generate_sightings(direction, lateral_m, stop_m, noise):
         is_waiting = stop_m is not None and along_m + 2 >= -stop_m and waited_s < 10
         position_m = complex(-stop_m - 2 if is_waiting else along_m, lateral_m)
         position_m += complex(noise.gauss(0, 0.2), noise.gauss(0, 0.2))
-        yield Sighting(step / 5, position_m * direction, 10 * direction * (not is_waiting), 4)
+        yield (step / 5, position_m * direction, 10 * direction * (not is_waiting), 4)
         along_m, waited_s = along_m + 2 * (not is_waiting), waited_s + is_waiting / 5
         if along_m > 40:
             return
 
 
 def test_proposal_fits_the_lanes_and_the_first_vehicles_of_the_queues():
-    proposer, noise = MapProposer(build_context()), random.Random(1)
-    for heading_deg, line_m in STOP_LINES_M.items():
+    rows, noise = [], random.Random(1)
+    for leg, (heading_deg, line_m) in enumerate(STOP_LINES_M.items(), 1):
         for index in range(24):
             # Some are second in the queue, and a few wait beyond the line to turn.
             offset_m = (0.5, 0.5, 7, 0.5, 7, -6)[index % 6] + noise.gauss(0, 0.3)
             direction = cmath.rect(1, math.radians(heading_deg))
             stop_m, lateral_m = line_m and line_m + offset_m, (-1.6, -4.8)[index % 2]
             for sighting in generate_sightings(direction, lateral_m, stop_m, noise):
-                proposer.add_sighting(100 * heading_deg + index, sighting)
+                rows.append((*sighting, 100 * leg + index))
     for sighting in generate_sightings(-1j, 0, None, noise):  # One track makes no approach.
-        proposer.add_sighting(0, sighting)
-    features = json.loads(msgspec.json.encode(list(proposer.propose_features())))
+        rows.append((*sighting, 0))
+    sightings = np.array(sorted(rows, key=lambda row: row[0]), SIGHTING)
+    assert not list(propose_features(build_context(), sightings[:0]))
+    features = json.loads(msgspec.json.encode(list(propose_features(build_context(), sightings))))
     assert read_change(format_collection(features)).arrays
     approaches = build_map(features).approaches
     assert [item.name for item in approaches] == ["west", "east", "south"]

@@ -98,6 +98,10 @@ def test_node_fetches_a_missed_map_and_replaces_a_damaged_one(cluster):
     path.write_bytes(path.read_bytes().replace(b"missed", b"broken"))
     url = cluster.site.get_node("n2").get_api_url()
     assert parse_names(cluster.fetch_saved(url, "/v1/map")) == {3: "missed"}
+    shard = json.loads(cluster.fetch(url, "/v1/intersections/3")[1])["sector"]
+    assert parse_names(cluster.fetch_saved(url, f"/v1/map?shard={shard}")) == {3: "missed"}
+    assert parse_names(cluster.fetch_saved(url, f"/v1/map?shard={1 - shard}")) == {}
+    assert cluster.fetch(url, "/v1/map?shard=x")[0] == 400
 
 
 @pytest.mark.parametrize("is_changed_later", [False, True])

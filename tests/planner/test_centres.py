@@ -5,7 +5,7 @@ import pytest
 
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.planner.hints import CENTRE_STEP_M, get_hint_headers
-from polefuse.planner.sector_planner import SectorPlanner, create_policy
+from polefuse.planner.sector_planner import SectorPlanner, create_policies
 from polefuse.wire.crypto import LEGACY_BOOT_FLAG, tag_boot_id
 from polefuse.wire.grant import parse_grant
 from tests.support.fusion.calibration import (
@@ -31,9 +31,9 @@ def test_centre_follows_the_corrected_pose(budget_bytes):
         earlier.append(replace_fields(batch, position_xy_m=positions_m[:, None].view(float)))
     fusion = fuse_batches(wrong_layout, earlier + batches[50:])[0]
     bundle = load_cached_bundle("compact")
-    policy = create_policy("marginal", wrong_layout, bundle, fusion.slot_count)
-    plan = SectorPlanner(wrong_layout, bundle, policy, fusion).plan_frame(
-        fusion.newest_frame + PLAN_LEAD_FRAMES, budget_bytes, np.ones(layout.pole_count, bool)
+    policies = create_policies("marginal", wrong_layout, bundle, fusion.slot_count)
+    plan = SectorPlanner(wrong_layout, bundle, policies, fusion).plan_frame(
+        fusion.newest_frame + PLAN_LEAD_FRAMES, [budget_bytes], np.ones(layout.pole_count, bool)
     )
     header = get_hint_headers(plan.hints)[0]
     offset_m = (layout.intersection_xy_m[0] - layout.pole_xy_m[0]) @ [1, 1j]

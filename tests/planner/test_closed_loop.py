@@ -98,7 +98,8 @@ def test_planner_backs_off_to_the_capacity(bundle, budget_mbit_s, fraction):
 def test_loss_and_delay_without_congestion_do_not_collapse_the_budget():
     event = {"kind": "set_radio", "at_s": 0, "loss": 0.4, "delay_ms": 50}
     replay, _ = run_replay(3, "dense", events=[event])
-    assert replay.planner.radio.limit_budget(replay.budget_bytes) > 0.6 * replay.budget_bytes
+    [uplink] = replay.planner.radio.uplinks
+    assert uplink.limit_budget(replay.budget_bytes) > 0.6 * replay.budget_bytes
 
 
 def test_close_rule_waits_longer_only_for_a_worse_radio():

@@ -1,8 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from polefuse.constants import MILLISECOND_NS, PLAN_HORIZON_FRAMES, SECOND_NS
+from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.pole.agent import PoleAgent
+from polefuse.replication.limits import GRANT_HORIZON_FRAMES
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.downlink import (
     GRANT_TYPE,
@@ -22,7 +23,7 @@ from tests.support.sector_cluster import (
     start_cluster,
 )
 
-GRANT_LIFETIME_FRAMES = PLAN_HORIZON_FRAMES + 2
+GRANT_LIFETIME_FRAMES = GRANT_HORIZON_FRAMES + 2
 
 
 def list_uploads(cluster, pole):

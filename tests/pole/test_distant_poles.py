@@ -8,7 +8,7 @@ from polefuse.codec.encoding import encode_tokens
 from polefuse.constants import CLASS_NAMES
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.hints import CENTRE_STEP_M, get_hint_headers
-from polefuse.planner.sector_planner import SectorPlanner, create_policy
+from polefuse.planner.sector_planner import SectorPlanner, create_policies
 from polefuse.pole import DetectionEncoder
 from polefuse.wire.crypto import LEGACY_BOOT_FLAG, tag_boot_id
 from polefuse.wire.grant import parse_grant
@@ -80,9 +80,9 @@ def test_agent_of_protocol_3_keeps_the_fitted_code_and_its_results_are_flagged(m
 def test_pole_with_another_bundle_gets_its_centre_and_its_range(budget_bytes):
     layout, bundle = build_world(180).layout, get_bundle("compact")
     fusion, is_user = SectorFusion(layout, bundle), np.arange(layout.pole_count) == 0
-    policy = create_policy("marginal", layout, bundle, fusion.slot_count)
-    plan = SectorPlanner(layout, bundle, policy, fusion).plan_frame(
-        10, budget_bytes, np.ones_like(is_user), other_bundles={get_bundle("detections"): is_user}
+    policies = create_policies("marginal", layout, bundle, fusion.slot_count)
+    plan = SectorPlanner(layout, bundle, policies, fusion).plan_frame(
+        10, [budget_bytes], np.ones_like(is_user), other_bundles={get_bundle("detections"): is_user}
     )
     header = get_hint_headers(plan.hints)[0]
     assert plan.byte_limits[0] and plan.is_long_range[0] and header["max_range_m"] >= 220

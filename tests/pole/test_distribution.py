@@ -73,6 +73,8 @@ def test_installed_agent_uploads_detections(project, tmp_path):
         hello_period=5,
     )
     (tmp_path / "pole.toml").write_text(format_pole_file(pole_file))
+    arguments = [command, "pole", "pole.toml", "--prepare"]
+    subprocess.run(arguments, cwd=tmp_path, env=environment, check=True)
     arguments = [command, "pole", "pole.toml", "--detections"]
     options = {"cwd": tmp_path, "env": environment, "stdin": subprocess.PIPE, "text": True}
     with replica.socket, subprocess.Popen(arguments, **options) as process:

@@ -160,3 +160,25 @@ def test_sensor_whose_lines_are_all_invalid_is_blind(line):
 )
 def test_line_that_is_no_image_adds_no_sensor(line):
     assert list(encode_beside_radar(line)) == ["radar"]
+
+
+def create_half_fields(overlap_m):
+    """Return two fields on either side of the line between the adjacent pedestrians."""
+    return [
+        tuple(corner_m - 1 - sign * overlap_m / 2**0.5 for corner_m in corners_m)
+        for sign, corners_m in (
+            (1, (-35 - 35j, 35 + 35j, 35 - 35j)),
+            (-1, (-35 - 35j, 35 + 35j, -35 + 35j)),
+        )
+    ]
+
+
+@pytest.mark.parametrize("delay_s", [0.02, 0.2])
+def test_adjacent_pedestrians_outside_each_others_declared_field_are_both_listed(delay_s):
+    assert_correct(count_errors_of_adjacent_pedestrians(delay_s, 0.07, create_half_fields(0)))
+
+
+def test_pedestrian_in_both_declared_fields_is_listed_once():
+    """The two cameras disagree by 1.4 m, so one of the two positions has no object."""
+    counts = count_errors_of_adjacent_pedestrians(0.2, 0.07, create_half_fields(4))
+    assert counts["missed"] == counts["road_users"] / 2 and not counts["false"]

@@ -2,23 +2,19 @@
 
 import pytest
 
-from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser, build_cars
-from tests.support.pole.sensors import assert_correct
-
-CARS = build_cars()
-NEAR_CARS = [
-    RoadUser("car", complex(x_m, y_m)) for x_m in range(-24, 25, 8) for y_m in (-16, -9, 9, 16)
-]
-DISTANT_CARS = [
-    RoadUser("car", complex(x_m, y_m)) for x_m in range(-20, 21, 8) for y_m in (-58, -52, 52, 58)
-]
+from polefuse.results.coverage import ImpairmentReason
+from tests.support.pole.detectors import Detector, DetectorCluster
+from tests.support.pole.shared_views import check_complete_results, list_cars
 
 
 @pytest.mark.parametrize(("pole_count", "budget_mbit_s"), [(4, 0.012), (4, 0.014), (1, 0.012)])
 def test_results_with_every_road_user_are_complete(pole_count, budget_mbit_s):
-    def list_cars(time_s):
-        return NEAR_CARS + DISTANT_CARS + CARS(time_s)
+    check_complete_results(pole_count, budget_mbit_s)
 
-    cluster = DetectorCluster(pole_count * [[Detector(list_cars)]], budget_mbit_s=budget_mbit_s)
-    cluster.run_frames(50)
-    assert_correct(cluster.count_errors(list_cars, 200))
+
+@pytest.mark.parametrize("budget_mbit_s", [0.015, 0.016, 0.02])
+def test_equal_headways_exclude_no_pole_at_a_small_budget(budget_mbit_s):
+    """Each car is sent by few poles, so a pose that is one headway off follows more tracks."""
+    cluster = DetectorCluster(4 * [[Detector(list_cars)]], budget_mbit_s=budget_mbit_s)
+    for outcome in cluster.run_frames(250):
+        assert ImpairmentReason.EXCLUDED not in outcome.impairments.reasons

@@ -7,6 +7,7 @@ from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.limits import EPOCH_HORIZON_FRAMES
 from polefuse.replication.membership.epochs import EpochList
+from polefuse.simulation.schedules.__main__ import check_seed
 from polefuse.simulation.schedules.checkers import (
     find_violations,
     index_first_deliveries,
@@ -110,10 +111,10 @@ def test_forgotten_epoch_applies_only_after_the_grants_of_the_previous_one_have_
     cluster = Cluster(FORGOTTEN_EPOCH)
     trace = cluster.run_schedule()
     plans = {item.decision.frame: item.decision.plan for item in trace.deliveries if item.node == 2}
-    old_frame = max(frame for frame, plan in plans.items() if plan.endswith(b"1"))
+    old_frame = max(frame for frame, plan in plans.items() if plan.startswith(b"1"))
     assert old_frame > get_frame(10 * SECOND_NS)
     new_frames = (
-        item.decision.frame for item in trace.deliveries if item.decision.plan.endswith(b"2")
+        item.decision.frame for item in trace.deliveries if item.decision.plan.startswith(b"2")
     )
     assert min(item for item in new_frames if item > old_frame) > old_frame + EPOCH_HORIZON_FRAMES
     for process in cluster.processes.values():
@@ -205,3 +206,7 @@ def test_owner_that_lacks_the_site_file_yields_until_it_has_it():
     assert (status.revision, status.owner_node) == (2, 1)
     cluster.processes[0].replica.set_target(target)
     assert get_status_at(cluster, 17, 1).owner_node == 0
+
+
+def test_missed_epoch_that_a_later_one_has_ended_uses_one_budget():
+    assert check_seed(131000052)[0] == {}

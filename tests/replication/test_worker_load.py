@@ -1,7 +1,10 @@
 import pytest
 
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
+from polefuse.replication.load.work_meter import WorkMeter
 from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+
+COMMIT_NS = 25 * MILLISECOND_NS  # A late decision of an idle worker is due to its disk instead.
 
 
 class LoadDriver:
@@ -12,7 +15,13 @@ class LoadDriver:
     def run_frame(self, utilization, latencies_ms=(90,), is_own=True):
         self.now_ns += FRAME_PERIOD_NS
         for latency_ms in latencies_ms:
-            self.load.record_decision(latency_ms * MILLISECOND_NS, 0 if is_own else None)
+            age_ns = latency_ms * MILLISECOND_NS
+            if is_own:
+                close_ns = age_ns - COMMIT_NS * (1 if self.load.is_busy else 10)
+                self.load.record_proposal(
+                    close_ns <= self.load.latest_fusion_offset_ns, close_ns, 0
+                )
+            self.load.record_decision(self.now_ns, age_ns, self.now_ns if is_own else None)
         self.load.record_work(self.now_ns - round(utilization * FRAME_PERIOD_NS), self.now_ns)
         return self.load.level
 
@@ -86,11 +95,20 @@ def test_busy_worker_with_distant_peers_and_jitter_skips_no_frame():
     assert LoadLevel.OVERLOADED not in levels
 
 
-def test_busy_worker_stops_skipping_frames_after_a_short_overload():
+@pytest.mark.parametrize("repeat_count", [1, 3])
+def test_busy_worker_skips_frames_in_advance_only_while_an_overload_lasts(repeat_count):
     driver = LoadDriver()
-    latencies_ms = [160] * 10 + [260, 280, 270] + [160] * 100
+    latencies_ms = [160] * 10 + [260, 280, 270] * repeat_count + [160] * 100
     levels = [driver.run_frame(0.92, [latency_ms]) for latency_ms in latencies_ms]
-    assert LoadLevel.OVERLOADED in levels and LoadLevel.OVERLOADED not in levels[-15:]
+    assert (LoadLevel.OVERLOADED in levels) == (repeat_count > 1)
+    assert LoadLevel.OVERLOADED not in levels[-15:]
+
+
+def test_one_slow_commit_does_not_advance_the_latest_fusion():
+    driver = LoadDriver(0.8)
+    offset_ns = driver.load.latest_fusion_offset_ns
+    driver.load.record_decision(driver.now_ns, 200 * MILLISECOND_NS, driver.now_ns - SECOND_NS)
+    assert driver.load.latest_fusion_offset_ns == offset_ns
 
 
 @pytest.mark.parametrize(
@@ -130,3 +148,23 @@ def test_peer_has_failed_after_twice_its_usual_silence(gap_ms, timeout_ms):
     for index in range(5):
         load.record_message(1, index * gap_ns)
     assert load.find_failure_ns(1) == 4 * gap_ns + timeout_ms * MILLISECOND_NS
+
+
+@pytest.mark.parametrize(("has_long_pauses", "expected_yield_count"), [(False, 4), (True, 2)])
+def test_fusion_on_a_saturated_worker_does_not_yield_shortly_before_its_end(
+    has_long_pauses, expected_yield_count
+):
+    cpu_times_ns = []
+    meter = WorkMeter(lambda _: 0, lambda: sum(cpu_times_ns))
+
+    def run_fusion():
+        for _ in range(4):
+            cpu_times_ns.append(10 * MILLISECOND_NS)
+            yield
+
+    for now_ns in range(FRAME_PERIOD_NS, 5 * FRAME_PERIOD_NS, FRAME_PERIOD_NS):
+        meter.has_long_pauses = has_long_pauses
+        meter.record_work(now_ns, now_ns)
+        meter.finish_interval(now_ns)
+        yield_count = len([*meter.run_proposal(now_ns, run_fusion())])
+    assert yield_count == expected_yield_count

@@ -223,8 +223,8 @@ def test_area_in_which_working_poles_have_seen_nobody_is_provisionally_unobserve
     cluster = DetectorCluster(4 * [[Detector(list_eastern_cars)]])
     result = run_results(cluster, 60)[-1]
     assert not result.is_incomplete and result.unobserved_area_m.is_provisional
-    assert list_unobserved_zones(result) == []
-    assert list_unobserved_zones(result, no_activity_s=0) == [WEST_LANE, KERB]
+    assert list_unobserved_zones(result) == [WEST_LANE, KERB]
+    assert list_unobserved_zones(result, no_activity_s=300) == []
 
 
 def test_area_that_no_sensor_faces_is_unobserved_also_after_a_takeover():
@@ -241,7 +241,7 @@ def test_poles_declare_again_after_a_restart_of_all_nodes():
     for node, disk in list(cluster.disks.items()):
         cluster.start_replica(node, disk=disk)
     results = run_results(cluster, 200)
-    assert all(WEST_LANE in list_unobserved_zones(item, no_activity_s=0) for item in results)
+    assert all(WEST_LANE in list_unobserved_zones(item) for item in results)
     assert_only_the_west_is_unobserved(results[-10:])
 
 

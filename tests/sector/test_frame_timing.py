@@ -184,3 +184,38 @@ def test_owner_whose_messages_become_slow_loses_the_sector_within_5_s():
     delay_links(cluster, get_delay_ns)
     cluster.run_frames(60)
     assert cluster.owner_node != slow_node
+
+
+@pytest.mark.parametrize("slow_node", [1, 2])
+def test_owner_whose_timers_have_lagged_still_replaces_a_slow_voter_at_once(slow_node):
+    cluster = start_cluster()
+    cluster.disk_stall_ends_ns[3 - slow_node] = cluster.now_ns + 200 * MILLISECOND_NS
+    cluster.run_frames(25)  # slow_node is now the voter
+    for lag_ms in [10, 20, 30, 40, 50, 60, 60, 60, 0]:
+        cluster.timer_lags_ns[0] = lag_ms * MILLISECOND_NS
+        cluster.run_frames(1)
+    cluster.latencies_ns.clear()
+    cluster.disk_stall_ends_ns[slow_node] = cluster.now_ns + 500 * MILLISECOND_NS
+    cluster.run_frames(5)
+    assert max(cluster.latencies_ns.values()) < 70 * MILLISECOND_NS
+
+
+def measure_takeover_ns(monkeypatch, frame_count):
+    """Return the slowest frame if the primary dies frame_count frames after its return."""
+    cluster = start_distant_cluster(monkeypatch, 60)
+    cluster.filter_uplink = lambda _: 50 * MILLISECOND_NS
+    primary, second, last = cluster.settings.members
+    for order, count in ((last, primary, second), 60), ((primary, last, second), frame_count):
+        for replica in cluster.replicas.values():
+            replica.set_priorities(order)
+        cluster.run_frames(count)
+    assert cluster.owner_node == primary
+    cluster.latencies_ns.clear()
+    del cluster.replicas[primary]
+    assert len(cluster.run_frames(20)) >= 19
+    return max(cluster.latencies_ns.values())
+
+
+def test_distant_standby_that_has_just_been_the_owner_takes_over_as_soon_as_usual(monkeypatch):
+    latency_ns, usual_ns = (measure_takeover_ns(monkeypatch, count) for count in (7.5, 40.5))
+    assert latency_ns < min(usual_ns + 5 * MILLISECOND_NS, DEADLINE_NS)

@@ -56,7 +56,7 @@ def test_pole_decodes_the_records_of_compiled_datagrams(sizes):
         targets[row] = row, cipher.handle, list(sealer.pack_header(GRANT_TYPE, row, 9, row, 0))
     for frame, size in enumerate(sizes):
         content, offsets = Random(frame).randbytes(4 * size), [row * size for row in range(5)]
-        grants = GrantSet([0, 1, 2, 3], content, offsets, 0, b"")
+        grants = GrantSet([0, 1, 2, 3], content, offsets, [], b"")
         drafts.add_records(GrantRecord(frame, 5, 2, (0, 1), b""), grants, {1, 2, 3}, targets)
         expected.append(GrantRecord(frame, 5, 2, (0, 1), content[size : 2 * size]))
     # Row 0 is not selected, row 2 has no address, and row 3 has no session.

@@ -389,3 +389,14 @@ def test_network_stall_that_ends_well_before_the_deadline_leaves_no_frame_withou
     cluster.run_frames(30.9)
     cluster.filter_uplink = lambda _: 130 * MILLISECOND_NS
     assert all(list_fused_poles([outcome]) for outcome in cluster.run_frames(5))
+
+
+def test_sector_stays_with_its_primary_while_no_member_hears_a_pole():
+    cluster = start_cluster()
+    primary, cluster.filter_uplink = cluster.owner_node, lambda _: None
+    cluster.run_frames(20)
+    for _ in range(30):
+        cluster.run_frames(5)
+        assert cluster.owner_node == primary
+    cluster.filter_uplink = lambda _: RADIO_DELAY_NS
+    assert not any(item.abstain_reasons.any() for item in cluster.run_frames(20)[5:])

@@ -4,13 +4,14 @@ from functools import partial
 import pytest
 
 from benchmarks.loaded_failover import play_failover
+from benchmarks.steal_bursts import play_bursts
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
 from polefuse.replication.interface import ReadStatus
 from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.sector.shedding import is_frame_served
 from polefuse.wire.drops import DropReason
-from tests.support.sector.shared_workers import SharedWorkers
+from tests.support.sector.shared_workers import SHARD_COSTS_MS, SharedWorkers
 from tests.support.sector.shedding import collect_reasons, pause_two_nodes
 from tests.support.sector_cluster import start_cluster
 
@@ -196,3 +197,29 @@ def test_partition_of_overloaded_nodes_is_saved_as_an_outage():
 def test_failover_between_nearly_saturated_servers_is_on_time():
     for cost_factor, node in itertools.product((1.3, 1.4), range(3)):
         assert max(play_failover(cost_factor, node, 0, slowdown=1)[0]) <= DEADLINE_NS
+
+
+def test_bursts_of_steal_time_shed_no_frame_after_their_end():
+    workers, frames = play_bursts(True, 0.5, burst_frame_count=5, gap_frame_count=10)
+    later_frames = [frame for index, frame in enumerate(frames[15:]) if 7 <= index % 15 < 14]
+    assert workers.compute_outcome_shares(later_frames).keys() == {"result"}
+    assert workers.compute_outcome_shares(frames)["abstain"] < 0.04
+
+
+def count_results(cluster, frames):
+    return sum(not unpack_outcome(cluster.outcomes[item]).abstain_reasons.any() for item in frames)
+
+
+@pytest.mark.parametrize("cost_factor", [2.0, 2.4, 2.7])
+def test_shards_with_equal_phases_share_an_overloaded_worker_fairly(cost_factor):
+    """A cost factor of 2.7 is twice the capacity. Node n owns shards n and n + 3."""
+    members = [(0, 1, 2), (1, 2, 0), (2, 0, 1), (0, 2, 1), (1, 0, 2), (2, 1, 0)]
+    workers = SharedWorkers(SHARD_COSTS_MS, [(0, nodes) for nodes in members])
+    workers.set_cost_factor(0.45)
+    workers.run_frames(10)
+    workers.set_cost_factor(cost_factor)
+    frames = workers.run_frames(80)[10:70]
+    assert [cluster.owner_node for cluster in workers.clusters] == [0, 1, 2, 0, 1, 2]
+    result_counts = [count_results(cluster, frames) for cluster in workers.clusters]
+    pairs = [result_counts[node::3] for node in range(3)]
+    assert [pair for pair in pairs if max(pair) > 3 * min(pair)] == []

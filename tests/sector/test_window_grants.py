@@ -3,8 +3,9 @@ from collections import Counter
 
 import pytest
 
-from polefuse.constants import FRAMES_PER_SECOND, GRANT_WINDOW_FRAMES, PLAN_HORIZON_FRAMES
+from polefuse.constants import FRAMES_PER_SECOND, GRANT_WINDOW_FRAMES
 from polefuse.planner.modes import PlanMode
+from polefuse.replication.limits import GRANT_HORIZON_FRAMES, WINDOW_LEAD_FRAMES
 from polefuse.sector import proposer
 from polefuse.wire.downlink import GRANT_TYPE, parse_downlink_header
 from tests.support.sector_cluster import (
@@ -56,7 +57,7 @@ def test_lost_window_grant_is_repeated_before_its_first_frame(lost_count):
 
 @pytest.mark.parametrize("bundle", ["compact", "dense"])
 @pytest.mark.parametrize("boot_offset_frames", range(0, 20, 2))
-def test_rebooted_poles_are_fused_within_two_seconds_without_a_second_grant(
+def test_rebooted_poles_are_fused_once_the_earlier_windows_end_without_a_second_grant(
     boot_offset_frames, bundle
 ):
     cluster = start_cluster(bundle=bundle)
@@ -82,7 +83,8 @@ def test_rebooted_poles_are_fused_within_two_seconds_without_a_second_grant(
     for pole in ALL_POLES:
         cluster.boot_pole(pole)
     cluster.run_frames(2)  # the uploads of the earlier boots
-    assert list_fused_poles(cluster.run_frames(2 * FRAMES_PER_SECOND - 2)) == ALL_POLES
+    frame_count = 2 * FRAMES_PER_SECOND - 2 + WINDOW_LEAD_FRAMES - 1
+    assert list_fused_poles(cluster.run_frames(frame_count)) == ALL_POLES
     assert max(sum_granted_bytes(cluster).values()) <= cluster.settings.sector.budget_bytes
 
 
@@ -94,9 +96,9 @@ def test_no_window_reaches_into_an_epoch_with_a_lower_budget(monkeypatch):
     while cluster.get_status().replica.is_reconfiguring:
         cluster.run_frames(1)
     first_frame = cluster.frame
-    cluster.run_frames(PLAN_HORIZON_FRAMES)
+    cluster.run_frames(GRANT_HORIZON_FRAMES)
     totals = sum_granted_bytes(cluster)
-    for frame in range(first_frame - PLAN_HORIZON_FRAMES, first_frame + PLAN_HORIZON_FRAMES):
+    for frame in range(first_frame - GRANT_HORIZON_FRAMES, first_frame + GRANT_HORIZON_FRAMES):
         assert totals[frame] > 0
         assert (totals[frame] <= 1250) == (frame >= first_frame)
 
@@ -106,7 +108,7 @@ def test_lower_and_higher_budgets_apply_while_a_member_is_down():
     del cluster.replicas[cluster.owner_node]
     cluster.run_frames(10)
     cluster.change_sector(budget_mbit_s=0.1)
-    first_frame = cluster.frame + PLAN_HORIZON_FRAMES + 1
+    first_frame = cluster.frame + GRANT_HORIZON_FRAMES + 1
     cluster.run_frames(30)
     totals = sum_granted_bytes(cluster)
     assert all(0 < totals[frame] <= 1250 for frame in range(first_frame, cluster.frame))

@@ -264,6 +264,28 @@ def test_running_node_must_save_a_frame_during_the_backup(paths, monkeypatch):
     assert read_listed_entries(backup) == ALL_ENTRIES
 
 
+@pytest.mark.parametrize("clock_error_frames", [0, -600])
+def test_backup_holds_every_result_that_was_delivered_before_it_began(
+    paths, monkeypatch, clock_error_frames
+):
+    data, backup = paths
+    start_frame = LATER_ENTRIES[-1].start
+    monkeypatch.setattr(DataDirectory, "is_locked", lambda _: True)
+    monkeypatch.setattr(
+        time, "time_ns", lambda: (start_frame + clock_error_frames) * FRAME_PERIOD_NS
+    )
+    # A history write that began before the backup completes first, without the newest result.
+    batches = [LATER_ENTRIES[-1:], LATER_ENTRIES[:-1]]
+
+    def save_batch(_):
+        save_entries(data, batches.pop())
+        (data / "lock").write_bytes(b"%20d\n" % (start_frame + 1))
+
+    monkeypatch.setattr(time, "sleep", save_batch)
+    assert back_up_node(data, backup).problems == []
+    assert read_listed_entries(backup) == ALL_ENTRIES
+
+
 @pytest.mark.parametrize("is_record_updated", [False, True])
 def test_fast_clock_is_bounded_by_a_new_run_record(paths, monkeypatch, is_record_updated):
     data, backup = paths

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import gzip
 import socket
 import ssl
@@ -236,6 +237,25 @@ def test_limit_on_bytes_applies_to_each_request(run_worker):
             await worker.send_request("/healthz", "", header * 5, b"", connection)
 
     run_worker(send_requests)
+
+
+def test_closed_connections_release_their_buffers_without_the_cyclic_collector(run_worker):
+    def count_tls_connections():
+        return sum(type(item) is ssl.SSLObject and item.server_side for item in gc.get_objects())
+
+    async def reconnect_repeatedly(worker):
+        initial_count = count_tls_connections()
+        for path in ["/healthz", STREAM] * 4:
+            assert " 200 " in await worker.send_request(path, "subscriber")
+            worker.connections[-1][1].close()
+        await wait_until(lambda: not worker.stream_count)
+        await wait_until(lambda: count_tls_connections() <= initial_count + 1)
+
+    gc.disable()
+    try:
+        run_worker(reconnect_repeatedly)
+    finally:
+        gc.enable()
 
 
 def test_unknown_expectation_is_refused(run_worker):

@@ -1,5 +1,6 @@
 """Accidents with the data directories of real nodes never change a delivered result."""
 
+import itertools
 import json
 import shutil
 
@@ -97,9 +98,11 @@ def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_
         for arguments in (["cabinet"], ["alice", "--admin"])
     ]
     installed_path = shutil.copytree(cluster.directory.path, cluster.path / "installed")
+    last_backed_up_frame = max(early_results)
     for name in NAMES:
         data_path, backup_path = cluster.path / name, cluster.path / f"{name}-backup"
         if uses_backup_command:
+            [last_backed_up_frame] = cluster.receive_results(cluster.get_urls()[0], 0, 1)
             cluster.run_command("backup", "--data", data_path, "--output", backup_path)
         else:
             shutil.copytree(data_path, backup_path)
@@ -149,9 +152,15 @@ def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_
         return [json.loads(line)["frame"] for line in output_path.read_text().splitlines()], message
 
     frames, message = export_frames(min(early_results), next_frame)
-    assert frames == [*range(min(early_results), frames[-2] + 1), next_frame]
-    assert message == f"frames {frames[-2] + 1} to {next_frame - 1} are lost\n"
-    assert cluster.fetch(url, f"{path}/{frames[-2] + 1}")[0] == 410
+    # Busy nodes decide frames out of order, so frames after the last backup began can have gaps.
+    expected_frames = range(min(early_results), last_backed_up_frame + 1)
+    assert frames[: len(expected_frames)] == list(expected_frames)
+    assert frames == sorted(set(frames))
+    assert frames[-2] < min(late_results)
+    assert frames[-1] == next_frame
+    gaps = [(low + 1, high - 1) for low, high in itertools.pairwise(frames) if high > low + 1]
+    assert message == "".join(f"frames {first} to {last} are lost\n" for first, last in gaps)
+    assert {cluster.fetch(url, f"{path}/{frame}")[0] for gap in gaps for frame in gap} == {410}
     first_frame, last_frame = min(late_results), max(late_results)
     expected_message = f"frames {first_frame} to {last_frame} are lost\n"
     assert export_frames(first_frame, last_frame) == ([], expected_message)

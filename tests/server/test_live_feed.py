@@ -13,6 +13,7 @@ import uvloop
 from polefuse.constants import SECOND_NS
 from polefuse.results.packing import pack_abstain
 from polefuse.results.row_records import ROW_STREAM_TYPE
+from polefuse.results.row_stream import split_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.server.api.live_feed import PROTECTED_SUBSCRIBER_COUNT, LiveFeed
 from polefuse.server.api.live_subscriber import LiveSubscriber
@@ -24,7 +25,7 @@ OUTCOME = pack_abstain("0" * 32, 0, np.array([4, 5]), AbstainReason(1))
 class RecordingTransport:
     def __init__(self):
         self.content = b""
-        self.unsent_bytes = 0
+        self.unsent_bytes = self.write_count = 0
 
     def is_closing(self):
         return False
@@ -37,6 +38,7 @@ class RecordingTransport:
 
     def write(self, data):
         self.content += data
+        self.write_count += 1
 
     def list_events(self):
         events = read_events(self.content.splitlines(keepends=True))
@@ -46,7 +48,7 @@ class RecordingTransport:
 def subscribe(feed, ids=(4,), is_chunked=False, is_binary=False, acquire_slice=None):
     transport = RecordingTransport()
     transport.subscriber = LiveSubscriber(
-        transport, ids, is_chunked, ROW_STREAM_TYPE if is_binary else None
+        transport, ids and list(ids), is_chunked, ROW_STREAM_TYPE if is_binary else None
     )
     feed.add_subscriber(transport.subscriber, ids or (4, 5), acquire_slice)
     return transport
@@ -101,16 +103,17 @@ def test_frames_only_increase():
 
 
 @pytest.mark.parametrize("is_binary", [False, True])
-def test_stream_of_several_intersections_joins_their_messages_in_one_chunk(is_binary):
+def test_stream_of_several_intersections_gets_their_messages_in_one_write(is_binary):
     feed = LiveFeed()
     first, second = (subscribe(feed, [key], False, is_binary) for key in (4, 5))
     whole, listed, absent = (
         subscribe(feed, ids, True, is_binary) for ids in (None, [4, 5, 6], [6, 7])
     )
     feed.publish_outcome(10, OUTCOME)
-    content = first.content + second.content
-    assert whole.content == listed.content == b"%x\r\n%b\r\n" % (len(content), content)
+    chunks = [b"%08x\r\n%b\r\n" % (len(item.content), item.content) for item in (first, second)]
+    assert whole.content == listed.content == b"".join(chunks)
     assert absent.content == b""
+    assert [item.write_count for item in (whole, listed, absent)] == [1, 1, 0]
 
 
 def test_surplus_subscribers_get_only_spare_time_and_replace_those_that_leave():
@@ -249,3 +252,21 @@ def test_departure_examines_only_the_subscribers_that_it_promotes():
         id(subscribers[0]),
         id(subscribers[PROTECTED_SUBSCRIBER_COUNT]),
     }
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+@pytest.mark.parametrize("ids", [None, (5,), (5, 6), (6, 4), (4, 7), (3, 4, 5), (7, 8), (9,)])
+def test_stream_holds_exactly_its_intersections_in_its_order(ids, is_chunked):
+    outcome, feed = pack_abstain("0" * 32, 0, np.arange(4, 8), AbstainReason(1)), LiveFeed()
+    transport = subscribe(feed, ids, is_chunked, is_binary=True)
+    feed.publish_outcome(7, outcome)
+    content = remainder = transport.content
+    if is_chunked:
+        content = b""
+        while remainder:
+            line, _, remainder = remainder.partition(b"\r\n")
+            size = int(line, 16)
+            assert size and remainder[size : size + 2] == b"\r\n"
+            content, remainder = content + remainder[:size], remainder[size + 2 :]
+    records = split_outcome(outcome, 7).extract_contents()
+    assert content == b"".join(records.get(key, b"") for key in ids or records)

@@ -10,9 +10,12 @@ from polefuse.server.runtime.scheduler import Scheduler
 
 
 class RecordingReplica:
-    def __init__(self, worker, name, is_owner):
-        self.worker, self.name, self.is_owner = worker, name, is_owner
+    def __init__(self, worker, name, rank):
+        self.worker, self.name, self.rank = worker, name, rank
         self.deadline_ns = NEVER_NS
+
+    def get_timer_rank(self, now_ns):
+        return self.rank
 
     def handle_timer(self):
         self.worker.events.append(self.name if time.monotonic_ns() >= self.deadline_ns else "early")
@@ -26,8 +29,8 @@ class RecordingReplica:
 class RecordingWorker:
     def __init__(self):
         self.events, self.check_count = [], 0
-        self.owner = RecordingReplica(self, "owner", is_owner=True)
-        self.standby = RecordingReplica(self, "standby", is_owner=False)
+        self.owner = RecordingReplica(self, "owner", rank=1)
+        self.standby = RecordingReplica(self, "standby", rank=0)
         self.scheduler = Scheduler(
             {0: self.owner, 1: self.standby}, lambda: NEVER_NS, self.count_check
         )
@@ -58,9 +61,10 @@ def test_standby_finishes_before_an_owner_with_an_earlier_deadline():
     assert events == ["standby", "standby effects", "owner", "owner effects"]
 
 
-def test_long_overdue_owner_precedes_a_standby():
+def test_fusions_run_by_rank_whatever_their_deadlines():
     def set_deadlines(worker):
-        worker.owner.deadline_ns, worker.standby.deadline_ns = 1, 20 * MILLISECOND_NS
+        worker.owner.deadline_ns, worker.standby.deadline_ns = 20 * MILLISECOND_NS, 1
+        worker.standby.rank = 2
 
     assert record_events(set_deadlines, lambda worker: worker.events)[0] == "owner"
 
@@ -90,3 +94,14 @@ def test_readable_socket_precedes_a_deadline_that_has_passed():
 
 def test_checks_run_without_any_deadline():
     assert record_events(lambda worker: None, lambda worker: worker.check_count >= 3) == []
+
+
+def test_started_fusion_continues_while_short_timers_are_always_due():
+    def handle_slowly():
+        time.sleep(0.002)
+
+    def set_deadlines(worker):
+        worker.owner.deadline_ns = worker.standby.deadline_ns = 1
+        worker.standby.handle_timer = handle_slowly
+
+    assert record_events(set_deadlines, lambda worker: worker.events)[0] == "owner"

@@ -5,8 +5,10 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from polefuse.admin.survival import forecast_losses
+from polefuse.admin.survival import forecast_losses, predict_node_load
+from polefuse.balancing.costs import compute_failover_works, compute_role_work
 from polefuse.config.topology import build_topology
+from polefuse.node_api.status import ReplicaWork
 from polefuse.server.runtime.cores import measure_core_seconds
 from polefuse.server.runtime.rate_meter import RateMeter
 from tests.support.config.zones import build_zoned_nodes
@@ -16,38 +18,52 @@ from tests.support.sites import build_test_site
 SITE = build_test_site(12, 1, build_zoned_nodes("abcabc", 1))
 
 
-def build_status(node, primary_share):
-    """Return a node whose sectors account for half of its CPU time; a standby costs a fifth."""
-    sectors = [
-        SimpleNamespace(
-            id=sector.id,
-            worker=0,
-            replication=build_replica_status(node.id, [item.node for item in sector.replicas]),
-            serving=SimpleNamespace(busy_share=primary_share / (10 if priority else 2)),
-        )
-        for sector in SITE.sectors
-        for priority, replica in enumerate(sector.replicas)
-        if replica.node == node.id
-    ]
-    worker = SimpleNamespace(
-        index=0, cpu_share=2 * sum(item.serving.busy_share for item in sectors)
+def build_status(node, primary_share, slowness=1.0, core_count=1):
+    """Return a node on which a standby costs a fifth of a primary."""
+    works, sectors = (primary_share, primary_share / 5, primary_share / 5), []
+    for sector in SITE.sectors:
+        if node.id in (order := [item.node for item in sector.replicas]):
+            arguments = works, order, node.id
+            work = ReplicaWork(compute_role_work(*arguments), compute_failover_works(*arguments))
+            replication = build_replica_status(node.id, order)
+            sectors.append(
+                SimpleNamespace(id=sector.id, worker=0, replication=replication, work=work)
+            )
+    workers = [SimpleNamespace(index=0, slowness=slowness, cpu_slowness=1.0)]
+    return SimpleNamespace(
+        node=node.id, name=node.name, workers=workers, sectors=sectors, core_count=core_count
     )
-    return SimpleNamespace(node=node.id, name=node.name, workers=[worker], sectors=sectors)
 
 
-def forecast_by_name(nodes, primary_share):
-    statuses = [build_status(node, primary_share) for node in nodes]
+def forecast_by_name(nodes, primary_share, slow_node=None):
+    statuses = [build_status(node, primary_share, 1 + (node.id == slow_node)) for node in nodes]
     return {loss.lost: loss for loss in forecast_losses(build_topology(SITE), statuses)}
 
 
 @pytest.mark.parametrize(
-    ("primary_share", "percent", "survives"), [(0.1, 36, True), (0.2, 72, False), (0.25, 90, False)]
+    ("primary_share", "percent", "survives"), [(0.1, 35, True), (0.2, 70, True), (0.22, 77, False)]
 )
 def test_survivors_of_a_zone_have_three_primaries_and_three_standbys(
     primary_share, percent, survives
 ):
     loss = forecast_by_name(SITE.nodes, primary_share)["zone a"]
     assert (loss.busiest_worker_percent, loss.survives) == (percent, survives)
+
+
+def test_slow_node_needs_more_time_for_the_sectors_that_it_takes_over():
+    losses = forecast_by_name(SITE.nodes, 0.11, slow_node=1)
+    assert [losses[f"zone {zone}"].busiest_worker_percent for zone in "abc"] == [77, 39, 77]
+    assert [losses[f"zone {zone}"].survives for zone in "abc"] == [False, True, False]
+
+
+def test_workers_that_share_a_core_add_their_loads():
+    status = build_status(SITE.nodes[1], 0.1)
+    status.workers.append(SimpleNamespace(index=1, slowness=1.0, cpu_slowness=1.0))
+    for sector in status.sectors[::2]:
+        sector.worker = 1
+    assert predict_node_load(status, {0, 3}) == pytest.approx(0.351)
+    status.core_count = 2
+    assert predict_node_load(status, {0, 3}) < 0.33
 
 
 def test_with_a_node_down_only_its_own_zone_may_be_lost():

@@ -11,6 +11,8 @@ from polefuse.server.transport.blocks import (
     CONTENT_OFFSET,
     INCOMPLETE,
     MAX_BLOCK_BYTES,
+    MAX_PACKET_BYTES,
+    MIN_PACKET_BYTES,
     PACKET_HEADER,
     REPAIRED,
     add_packets,
@@ -29,7 +31,7 @@ def split_burst(burst):
 class Link:
     """Endpoints 0 and 1. alter_packet returns the packets that arrive instead of one."""
 
-    def __init__(self, one_way_ms=30, jitter_ms=0, seed=0):
+    def __init__(self, one_way_ms=30, jitter_ms=0, seed=0, packet_limits=(0, 0)):
         self.random = Random(seed)
         self.now_ns = 0
         self.alter_packet = lambda packet: [packet]
@@ -37,7 +39,10 @@ class Link:
         self.endpoints = Endpoint(), Endpoint()
         self._delays_ms = one_way_ms, one_way_ms + jitter_ms
         self._in_flight, self._order = [], itertools.count()
-        offers = [ChannelOffer(7 + end, self.random.randbytes(16), 1 << 20) for end in (0, 1)]
+        offers = [
+            ChannelOffer(7 + end, self.random.randbytes(16), 1 << 20, limit)
+            for end, limit in enumerate(packet_limits)
+        ]
         for end, endpoint in enumerate(self.endpoints):
             endpoint.open_channel("peer", offers[end], offers[1 - end])
         self.advance_time(500)
@@ -71,26 +76,69 @@ class Link:
             heapq.heappush(self._in_flight, (arrival_ns, next(self._order), end, packet))
 
 
+@pytest.mark.parametrize("limit", [MIN_PACKET_BYTES, 1448, MAX_PACKET_BYTES])
 @pytest.mark.parametrize("has_openssl", [True, False])
 @pytest.mark.parametrize("size", [1, 1135, 1136, 16_000, 36_816, 120_000, MAX_BLOCK_BYTES])
-def test_any_data_count_of_the_shards_restore_a_block(monkeypatch, size, has_openssl):
-    random = Random(size)
-    content, key, data_count = random.randbytes(size), random.randbytes(16), -(-(size + 16) // 1151)
+def test_any_data_count_of_the_shards_restore_a_block(monkeypatch, size, has_openssl, limit):
+    random, data_count = Random(size), -(-(size + 16) // (limit - 21))
+    content, key = random.randbytes(size), random.randbytes(16)
     sender = NativeCipher(key, Operation.ENCRYPT_GCM)
     if not has_openssl:
         monkeypatch.setattr("polefuse.native.ciphers._openssl", None)
     receiver = NativeCipher(key, Operation.DECRYPT_GCM)
-    packets = split_burst(seal_block(sender.handle, 1, 1, content, is_protected=True))
-    assert len(packets[0]) + IP_UDP_HEADER_BYTES <= MAX_DATAGRAM_WIRE_BYTES
+    packets = split_burst(seal_block(sender.handle, 1, 1, content, True, limit))
+    assert len(packets[0]) <= limit
     for _ in range(20):
-        assembly = create_assembly(size)
+        assembly = create_assembly(size, limit)
         results = [
-            add_packets(receiver.handle, assembly, size, packet, 0)[1]
+            add_packets(receiver.handle, assembly, size, limit, packet, 0)[1]
             for packet in random.sample(packets, data_count)
         ]
         assert results[:-1] == [INCOMPLETE] * (data_count - 1)
         assert results[-1] in (COMPLETE, REPAIRED)
         assert assembly[CONTENT_OFFSET:][:size] == content
+
+
+@pytest.mark.parametrize(
+    ("limits", "expected_wire_bytes"),
+    [((536, 9000), MAX_DATAGRAM_WIRE_BYTES), ((65_000, 1448), 1476), ((65_000, 65_000), 8980)],
+)
+def test_packets_fill_the_narrower_path_of_the_two_ends(limits, expected_wire_bytes):
+    link = Link(packet_limits=limits)
+    link.send_message(payload := link.random.randbytes(200_000))
+    link.advance_time(1000)
+    wire_bytes = max(map(len, link.sent_packets)) + IP_UDP_HEADER_BYTES
+    assert 0.95 * expected_wire_bytes < wire_bytes <= expected_wire_bytes
+    assert link.deliveries == [(530, payload)]
+
+
+def test_busy_worker_without_a_peer_probes_early_only_after_a_loss():
+    link = Link()
+    link.endpoints[0].is_peer_missing = link.endpoints[0].is_busy = True
+    for _ in range(2):
+        link.drop_next_packets(range(3))
+        link.send_message(b"x" * 100)
+        link.advance_time(1000)
+    assert [time_ms for time_ms, _ in link.deliveries] == [500 + 32 + 90, 1500 + 4 + 90]
+
+
+def test_periodic_messages_of_both_ends_need_no_probe():
+    link = Link()
+    link.sent_packets.clear()
+    for end in [0, 1] * 10:
+        assert link.endpoints[end].queue_message("peer", 3, b"x" * 100, is_periodic=True)
+        link.advance_time(225)
+    assert len(link.deliveries) == 20
+    assert len(link.sent_packets) == 2 * 20  # one data packet and its parity
+
+
+def test_lost_periodic_message_is_repeated_before_the_channel_times_out():
+    link = Link()
+    link.drop_next_packets({0, 1})
+    link.endpoints[0].queue_message("peer", 3, b"x", is_periodic=True)
+    link.advance_time(2000)
+    assert link.deliveries == [(500 + 500 + 3 * 30, b"x")]
+    assert link.endpoints[0].channels["peer"].is_confirmed
 
 
 @pytest.mark.parametrize(("size", "index"), [(50, 0), (16_000, 0), (16_000, 7), (16_000, 13)])

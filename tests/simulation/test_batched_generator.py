@@ -53,12 +53,14 @@ def play_batched_poles(context, downlink, end_ns):
     """Return the uplink with which the batched poles answer downlink."""
     world, pole_count = create_world(context.scenario, 0), context.layout.pole_count
     ring = TrackedViewRing(pole_count, context.bundle.token_width)
-    monitors = [ViewMonitor(context.bundle) for _ in range(pole_count)]
+    parts = [{row: ViewMonitor(context.bundle) for row in range(i, pole_count, 2)} for i in (0, 1)]
     fleet, uplink = BatchedFleet(context, context.power_on_ns, ring.read_views), []
     arrivals_ns = downlink.table["delivered_ns"]
     for time_ns in range(context.power_on_ns + 1, end_ns, STEP_NS):
         if time_ns > context.start_ns - FRAME_PERIOD_NS and time_ns % FRAME_PERIOD_NS == 1:
-            ring.write_frame(monitors, world.advance_frame().list_views())
+            views = world.advance_frame().list_views()
+            for monitors in parts:
+                ring.write_frame(monitors, views)
         is_due = (time_ns - STEP_NS <= arrivals_ns) & (arrivals_ns < time_ns)
         fleet.receive_datagrams(downlink.select_rows(is_due.nonzero()[0]))
         uplink.append(fleet.take_datagrams(time_ns))

@@ -3,6 +3,7 @@
 import pytest
 
 from polefuse.constants import SECOND_NS
+from polefuse.sector.budgets import RadioBudget
 from polefuse.sector.settings import SectorSettings
 from polefuse.simulation.recording import expectations
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
@@ -33,7 +34,7 @@ def test_ignored_budget_change_is_found(monkeypatch):
 
 
 def test_grants_beyond_the_budget_are_found(monkeypatch):
-    monkeypatch.setattr(SectorSettings, "compute_available_bytes", lambda *_: 10**6)
+    monkeypatch.setattr(RadioBudget, "compute_available_bytes", lambda *_: 10**6)
     assert is_violated("P4", Severity.ANY_NODES, kind="set_budget", budget_mbit_s=0.03)
 
 

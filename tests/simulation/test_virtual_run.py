@@ -72,10 +72,11 @@ def test_blind_intersection_abstains_on_time():
 def test_lost_writes_are_reported(monkeypatch):
     monkeypatch.setattr(InterruptibleDisk, "append", lambda *_: None)
     monkeypatch.setattr(InterruptibleDisk, "sync", lambda *_: None)
+    # The vote logs, which are overwritten in place, hold the results of the first seconds.
     events = [
-        {"kind": "kill_node", "node": node, "at_s": 1, "duration_s": 0.1} for node in range(3)
+        {"kind": "kill_node", "node": node, "at_s": 9, "duration_s": 0.1} for node in range(3)
     ]
-    report = compute_report(ONE_INTERSECTION | {"duration_s": 8, "events": events})
+    report = compute_report(ONE_INTERSECTION | {"duration_s": 16, "events": events})
     assert not report.promises["P3"]
 
 

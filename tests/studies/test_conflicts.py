@@ -5,17 +5,17 @@ import math
 import pytest
 
 from benchmarks.study_accuracy import play_seed
-from polefuse.maps.geojson import parse_site_map
+from polefuse.constants import PEDESTRIAN
 from tests.support.archive.scenes import MIDNIGHT, THROUGH, Archive, Scene
 from tests.support.maps import build_feature, build_rectangle, format_collection
 
 START = MIDNIGHT + 100
 
 
-def list_conflicts(tmp_path, scene, minute_count=1, features=None):
+def list_conflicts(tmp_path, scene, minute_count=1, map_content=b""):
     archive = Archive(str(tmp_path))
     archive.write_period(
-        scene.list_outcomes, range(MIDNIGHT, MIDNIGHT + 600 * minute_count), features=features
+        scene.list_outcomes, range(MIDNIGHT, MIDNIGHT + 600 * minute_count), map_content=map_content
     )
     return archive.read_rows("minutes/conflicts")
 
@@ -87,7 +87,38 @@ def test_near_miss_in_an_ignored_area_is_omitted(tmp_path):
     text = format_collection(
         [build_feature("ignore", build_rectangle(-15, -5, -5, 5))], polefuse_map_version=1
     )
-    assert list_conflicts(tmp_path, scene, features=parse_site_map(text.encode())) == []
+    assert list_conflicts(tmp_path, scene, map_content=text.encode()) == []
+
+
+def rank_with_altered_pedestrians(tmp_path, alter_row, has_live_hazards=True):
+    """Intersection 0 has one near miss, and 1 has two, whose pedestrians alter_row changes."""
+    scene, archive = Scene(), Archive(str(tmp_path))
+    for offset, intersection in ((100, 0), (100, 1), (300, 1)):
+        scene.add_step_out(MIDNIGHT + offset, intersection=intersection)
+    for (frame, intersection), rows in scene.objects.items():
+        if intersection == 1:
+            rows[:] = [alter_row(row) if row[1] == PEDESTRIAN else row for row in rows]
+            if not has_live_hazards:
+                scene.hazards[frame, 1].clear()
+    archive.write_period(scene.list_outcomes, range(MIDNIGHT, MIDNIGHT + 600))
+    return archive.run_query("conflicts", "--kind=pedestrian", "--rank=rate")
+
+
+def test_intersection_with_a_faint_jaywalker_ranks_by_all_its_conflicts(tmp_path):
+    rows = rank_with_altered_pedestrians(tmp_path, lambda row: (*row[:2], 450, *row[3:]))
+    assert [(row["intersection"], row["conflicts"]) for row in rows] == [("1", "2"), ("0", "1")]
+
+
+@pytest.mark.parametrize(("sigma_steps", "is_expected"), [(10, False), (50, True)])
+def test_hard_stop_beside_a_pedestrian_counts_only_if_their_position_is_uncertain(
+    tmp_path, sigma_steps, is_expected
+):
+    def place_on_kerb(row):
+        return (*row[:4], -480, 0, 0, *row[7:], sigma_steps, sigma_steps)
+
+    rows = rank_with_altered_pedestrians(tmp_path, place_on_kerb, has_live_hazards=False)
+    (row,) = (row for row in rows if row["intersection"] == "1")
+    assert (float(row["expected_conflicts"]) > 0) == is_expected
 
 
 def test_field_world_is_counted_and_judged_across_a_failover(tmp_path):

@@ -1,8 +1,12 @@
 """Counting scripted road users, through the archive's minutes."""
 
+import cmath
+import math
+
+import numpy as np
 import pytest
 
-from polefuse.maps.geojson import parse_site_map
+from polefuse.studies.legs import count_directions, find_legs, match_legs, name_turn
 from tests.support.archive.scenes import (
     LEFT,
     MIDNIGHT,
@@ -12,6 +16,7 @@ from tests.support.archive.scenes import (
     U_TURN,
     Archive,
     Scene,
+    read_files,
 )
 from tests.support.maps import (
     build_feature,
@@ -23,10 +28,10 @@ from tests.support.maps import (
 START = MIDNIGHT + 100
 
 
-def list_passages(tmp_path, scene, minute_count=1, features=None):
+def list_passages(tmp_path, scene, minute_count=1, map_content=b""):
     archive = Archive(str(tmp_path))
     archive.write_period(
-        scene.list_outcomes, range(MIDNIGHT, MIDNIGHT + 600 * minute_count), features=features
+        scene.list_outcomes, range(MIDNIGHT, MIDNIGHT + 600 * minute_count), map_content=map_content
     )
     return [
         (row["leg"], row["movement"], row["class"]) for row in archive.read_rows("minutes/passages")
@@ -105,8 +110,8 @@ def test_map_names_the_legs_and_locates_the_crosswalks(tmp_path):
     scene.add_user(START + 100, THROUGH)
     scene.add_user(START + 200, [(0, -10, 33), (15, 10, 33)], "pedestrian")
     scene.add_user(START + 200, NORTH_CROSSING, "pedestrian")
-    features = parse_site_map(format_collection(features, polefuse_map_version=1).encode())
-    assert list_passages(tmp_path, scene, features=features) == [
+    map_content = format_collection(features, polefuse_map_version=1).encode()
+    assert list_passages(tmp_path, scene, map_content=map_content) == [
         ("Wharf Road", "left", "car"),
         ("west", "through", "car"),
         ("School", "crosswalk", "pedestrian"),
@@ -123,3 +128,79 @@ def test_vehicle_that_is_first_seen_standing_with_a_wrong_heading_keeps_its_leg(
         (row,) = scene.objects[frame, 0]
         scene.objects[frame, 0] = [(*row[:7], heading_centirad, *row[8:])]
     assert list_passages(tmp_path, scene) == [("west", "left", "car")]
+
+
+def build_path(turn_deg):
+    """Return the waypoints of a vehicle from the west that turns left by turn_deg."""
+    end = cmath.rect(40, math.radians(turn_deg))
+    return [(0, -40, -2), (4, 0, -2), (8, end.real, end.imag - 2)]
+
+
+def test_shallow_branch_beside_a_straight_exit_is_a_turn(tmp_path):
+    scene, archive = Scene(), Archive(str(tmp_path))
+    scene.add_user(MIDNIGHT + 100, THROUGH)
+    scene.add_user(MIDNIGHT + 200, [(0, -40, -2), (4, 0, -2), (8, 31, 24)])
+    archive.write_period(scene.list_outcomes, range(MIDNIGHT, MIDNIGHT + 600))
+    assert [row["movement"] for row in archive.read_rows("minutes/passages")] == ["through", "left"]
+
+
+@pytest.mark.parametrize(
+    ("turns_deg", "expected"),
+    [
+        pytest.param([38, -90], ["through", "right"], id="a bend"),
+        pytest.param([60, -60], ["left", "right"], id="a fork"),
+        pytest.param([-20, 35], ["through", "left"], id="an uneven fork"),
+        pytest.param([40, 47, 41, 42], 4 * ["through"], id="one exit near the limit"),
+    ],
+)
+def test_through_is_the_straightest_exit_within_45_degrees(tmp_path, turns_deg, expected):
+    scene = Scene()
+    for index, turn_deg in enumerate(turns_deg):
+        scene.add_user(START + 100 * index, build_path(turn_deg))
+    assert [movement for _, movement, _ in list_passages(tmp_path, scene)] == expected
+
+
+def test_straight_exit_is_remembered_through_a_quiet_hour_and_restarts(tmp_path):
+    scene, minutes = Scene(), (5, 16, 70)
+    scene.add_user(START, THROUGH)
+    for minute in minutes:
+        scene.add_user(START + 600 * minute, build_path(35))
+    for name, stops in (("steady", [75]), ("restarted", [*minutes, 75])):
+        archive = Archive(str(tmp_path / name))
+        for stop in stops:
+            archive.write_period(scene.list_outcomes, range(MIDNIGHT, MIDNIGHT + 600 * stop))
+    assert [row["movement"] for row in archive.read_rows("passages")] == ["through", *3 * ["left"]]
+    assert read_files(tmp_path / "steady") == read_files(tmp_path / "restarted")
+
+
+def test_street_that_only_enters_is_no_straight_exit():
+    entries_deg, exits_deg = np.repeat([90, 270], 60), np.repeat([55, 270], 60)
+    legs = find_legs(count_directions(entries_deg, exits_deg))
+    assert name_turn(legs, *match_legs(legs, np.array([270, 55]))) == "through"
+
+
+@pytest.mark.parametrize(
+    ("movements", "turns_deg", "expected"),
+    [
+        (["through", "right"], [55, -90], ["through", "right"]),
+        (["left", "right"], [15, -25], ["left", "right"]),
+        pytest.param(["through", "right"], [90, 0], ["left", "through"], id="a forbidden turn"),
+    ],
+)
+def test_lanes_of_a_map_name_the_exits(tmp_path, movements, turns_deg, expected):
+    lane = build_feature("lane", build_rectangle(0, -100, 7, -10), movements=movements)
+    content = format_collection([*build_south_approach(), lane], polefuse_map_version=1)
+    scene = Scene()
+    for index, turn_deg in enumerate(turns_deg):
+        scene.add_user(START + 100 * index, build_path(turn_deg), turn_deg=90)
+    passages = list_passages(tmp_path, scene, map_content=content.encode())
+    assert [movement for _, movement, _ in passages] == expected
+
+
+def test_approach_of_a_map_is_an_exit_without_traffic(tmp_path):
+    approach = build_feature("approach", build_rectangle(10, 0, 200, 7))
+    content = format_collection([approach], polefuse_map_version=1)
+    scene = Scene()
+    scene.add_user(START, build_path(35))
+    passages = list_passages(tmp_path, scene, map_content=content.encode())
+    assert passages == [("west", "left", "car")]

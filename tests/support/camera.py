@@ -10,7 +10,8 @@ import onnx
 import onnx.parser
 
 from polefuse.camera.calibration import calibrate_camera
-from polefuse.camera.image_checks import ImageMonitor
+from polefuse.camera.freeze_detection import FreezeDetector
+from polefuse.camera.image_checks import FROZEN_FAULT, ImageMonitor
 from polefuse.camera.settings import CameraSettings, ControlPoint, Lens
 
 SIZE_PX = (640, 360)
@@ -88,21 +89,29 @@ def write_video(path, images):
         container.mux(stream.encode())
 
 
-def list_encoded_faults(images, rate_options, has_clock):
-    """Return the fault of each image of a 5 Hz H.264 stream with a key frame every 2 s."""
+CONSTANT_BIT_RATE = dict.fromkeys(("b", "maxrate", "bufsize"), "150k")
+
+
+def list_encoded_faults(images, rate_options, has_clock, rate_hz=5, **settings):
+    """Return the fault of each image of an H.264 stream with a key frame every 2 s."""
     encoder, decoder = av.CodecContext.create("libx264", "w"), av.CodecContext.create("h264", "r")
     (encoder.width, encoder.height), encoder.pix_fmt = SIZE_PX, "yuv420p"
-    encoder.time_base, encoder.gop_size, encoder.thread_count = Fraction(1, 5), 10, 1
+    encoder.time_base, encoder.framerate = Fraction(1, rate_hz), rate_hz
+    encoder.gop_size, encoder.thread_count = 2 * rate_hz, 1
     encoder.options = {"tune": "zerolatency", "preset": "veryfast", **rate_options}
     monitor, faults = ImageMonitor(draw_background(), build_model(), freeze_timeout_s=5), []
+    detector = FreezeDetector(CameraSettings("north", "", **settings).still_timeout_s)
     for index, image in enumerate(map(np.copy, images)):
         if has_clock:
-            cv2.putText(image, f"12:00:{index // 5:02}", (10, 22), 0, 0.7, (255, 255, 255), 2)
+            cv2.putText(image, f"12:00:{index // rate_hz:02}", (10, 22), 0, 0.7, (255, 255, 255), 2)
         frame = av.VideoFrame.from_ndarray(image)
         frame.pts = index
         (packet,) = encoder.encode(frame)
         (decoded,) = decoder.decode(packet)
-        faults.append(monitor.find_fault(decoded.to_ndarray(format="rgb24"), index / 5))
+        if detector.detect_freeze(decoded, index / rate_hz):
+            faults.append(FROZEN_FAULT)
+        else:
+            faults.append(monitor.find_fault(decoded.to_ndarray(format="rgb24"), index / rate_hz))
     return faults
 
 

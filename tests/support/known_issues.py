@@ -1,6 +1,6 @@
 """The tests in this directory assert promised behaviour, and fail until their bug is fixed.
 
-README.md lists each of them under "Known issues". `pytest tests/known_issues --runxfail` shows the
+docs/known-issues.md has a row for each of them. `pytest tests/known_issues --runxfail` shows the
 failures. A fix moves its test to the package that it concerns, without the mark.
 """
 

@@ -83,6 +83,7 @@ class Cluster:
         self.filter_view = lambda pole, encoded: encoded  # returns what the encoder outputs
         self.encoder_delay_ns = 0
         self.timer_lags_ns, self.worker_loads = Counter(), defaultdict(WorkerLoad)
+        self.disk_stall_ends_ns = Counter()  # by node
         self.cut_links = set()  # (sending node, receiving node)
         self._events, self._sequence = [], itertools.count(1)
         self._storages, self._timers, self._known_nodes = {}, {}, {}
@@ -260,10 +261,9 @@ class Cluster:
             ) not in self.cut_links:
                 receive = SectorReplica.receive_message
                 self.call_later(PEER_DELAY_NS, drive, peer, receive, node, message.payload)
+        delay_ns = DISK_DELAY_NS + max(self.disk_stall_ends_ns[node] - self.now_ns, 0)
         for completion in self._storages[node].execute_requests(effects.storage_requests):
-            self.call_later(
-                DISK_DELAY_NS, drive, replica, SectorReplica.complete_storage, completion
-            )
+            self.call_later(delay_ns, drive, replica, SectorReplica.complete_storage, completion)
         self._read_answers += effects.read_answers
         for decision in effects.decisions:
             frame, outcome = decision.frame, decision.outcome

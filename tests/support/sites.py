@@ -1,5 +1,6 @@
 """Sites for tests."""
 
+from polefuse.config.shards import group_sectors
 from polefuse.config.site import Intersection, Node, Pole, Sector
 from polefuse.config.site_builder import build_site
 
@@ -28,7 +29,9 @@ def build_nodes(node_count, workers=2):
     ]
 
 
-def build_test_site(sector_count=2, intersections_per_sector=2, nodes=None, **settings):
+def build_test_site(
+    sector_count=2, intersections_per_sector=2, nodes=None, sectors_per_shard=1, **settings
+):
     sectors = [
         Sector(
             sector,
@@ -40,6 +43,6 @@ def build_test_site(sector_count=2, intersections_per_sector=2, nodes=None, **se
         )
         for sector in range(sector_count)
     ]
-    return build_site(
-        "Test", nodes or build_nodes(3), sectors, **{"retention_days": 1.0} | settings
-    )
+    nodes = nodes or build_nodes(3)
+    shards = group_sectors(sectors, nodes, sectors_per_shard)
+    return build_site("Test", nodes, shards, **{"retention_days": 1.0} | settings)

@@ -1,4 +1,13 @@
-"""Divides the tests into the quick tier of `make test` and the slow one, by recorded durations."""
+"""Divides the tests into the quick tier of `make test` and the slow one, by recorded durations.
+
+The quick tier follows from the durations in `tests/durations.json`. A new test is estimated from
+the others in its module or directory. The tier takes:
+
+- each test of a promise, with as many parameter cases as fit into 5 s, and at least one;
+- as many cases of every other test as fit into 1 s, unless it starts a cluster;
+- one case of each module that has one recorded at under 3 s;
+- each directory's fastest test without a cluster, and its fastest with one, if under 15 s.
+"""
 
 import re
 from collections import defaultdict
@@ -12,6 +21,7 @@ _PROMISE_ROW = re.compile(r"^\| ([^|]+) \| `([\w/]+\.py)` \| `(test_\w+)` \|$", 
 _FUNCTION_BUDGET_S = 1.0
 _PROMISE_BUDGET_S = 5.0
 _MODULE_MINIMUM_LIMIT_S = 3.0
+_CLUSTER_LIMIT_S = 15.0
 
 
 class Case(NamedTuple):
@@ -22,7 +32,7 @@ class Case(NamedTuple):
 
 def list_promise_tests():
     """Return the promise, module and function of each row of the manual's table."""
-    rows = _PROMISE_ROW.findall((ROOT / "docs/internals/testing.md").read_text())
+    rows = _PROMISE_ROW.findall((ROOT / "docs/design/development.md").read_text())
     return [(promise, f"tests/{path}", function) for promise, path, function in rows]
 
 
@@ -42,8 +52,9 @@ def select_quick_cases(cases, durations, promise_functions):
         is_recorded = durations.is_recorded(*key)
         if is_recorded and first_s <= _MODULE_MINIMUM_LIMIT_S and not first.uses_processes:
             modules[module].append((first_s, key))
-        directory = PurePosixPath(module).parent, first.uses_processes
-        directories[directory].append((not is_recorded, first_s, key))
+        if first_s <= _CLUSTER_LIMIT_S or not first.uses_processes:
+            directory = PurePosixPath(module).parent, first.uses_processes
+            directories[directory].append((not is_recorded, first_s, key))
     for candidates in (*modules.values(), *directories.values()):
         counts.setdefault(min(candidates)[-1], 1)
     return {

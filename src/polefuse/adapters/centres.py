@@ -52,7 +52,7 @@ class CentreDirectory:
 
     def _find_period(self, intersection: int, frame: int) -> CentrePeriod | None:
         route = self._routes.get(intersection)
-        for period in self._periods[route.sector] if route else ():
+        for period in self._periods[route.shard_id] if route else ():
             if period.first_frame <= frame < period.stop_frame and intersection in period.centres:
                 return period
         return None
@@ -64,7 +64,7 @@ class CentreDirectory:
 
     def _start_request(self, intersection: int, frame: int) -> asyncio.Task[None]:
         route = self._routes.get(intersection)
-        key = (True, route.sector) if route else (False, intersection)
+        key = (True, route.shard_id) if route else (False, intersection)
         if key not in self._requests or self._requests[key].done():
             self._requests[key] = asyncio.create_task(self._fetch_period(intersection, frame))
         return self._requests[key]
@@ -76,10 +76,10 @@ class CentreDirectory:
                 return
             body = await self._connection.fetch_hedged(
                 [replica.url for replica in route.replicas],
-                f"/v1/sectors/{route.sector}/centres?first_frame={frame}",
+                f"/v1/sectors/{route.shard_id}/centres?first_frame={frame}",
             )
             period = msgspec.json.decode(body, type=CentrePeriod)
-            self._periods[route.sector].append(period)
+            self._periods[route.shard_id].append(period)
             if intersection in period.centres:
                 self._error = ""
                 return

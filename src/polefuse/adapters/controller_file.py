@@ -1,5 +1,6 @@
 """The file that assigns a signal controller to an intersection."""
 
+import zlib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Final, Literal
@@ -8,9 +9,8 @@ import shapely
 from msgspec import Meta
 
 from polefuse.config.files import decode_toml, read_file
-from polefuse.config.site import Host, Id, Name, Port, Record
+from polefuse.config.site import DEFAULT_RANGE_M, Host, Id, Name, Port, Record
 from polefuse.errors import InputError
-from polefuse.maps.documents import DEFAULT_RANGE_M
 from polefuse.maps.properties import DetectorKind
 
 # A detector group. Bit 0 of group g is detector 8g - 7.
@@ -38,7 +38,10 @@ class Zone(Record, frozen=True):
 
     def __post_init__(self) -> None:
         if not all(x_m**2 + y_m**2 <= DEFAULT_RANGE_M**2 for x_m, y_m in self.polygon_m):
-            raise ValueError(f"polygon_m must lie within {DEFAULT_RANGE_M:g} m of the centre")
+            raise ValueError(
+                f"polygon_m must lie within {DEFAULT_RANGE_M:g} m of the centre; draw more distant "
+                "zones in the map"
+            )
         if not shapely.Polygon(self.polygon_m).is_valid:
             raise ValueError("polygon_m intersects itself or has no area")
 
@@ -66,8 +69,17 @@ class ControllerSettings(Record, frozen=True):
     port: Port = 161
     min_score: Score = 0.3
     fail_safe_s: Annotated[float, Meta(ge=0.5, le=10)] = 1.0
-    no_activity_s: Annotated[float, Meta(ge=0, le=86_400)] = 300.0
+    # How long a zone of unknown coverage places no call. Above 0, it avoids constant calls on quiet
+    # approaches after a restart of all nodes, but a blind zone starves its phase for that long. Set
+    # it only if every zone is known to be in view. See journal/unobserved-area.md.
+    no_activity_s: Annotated[float, Meta(ge=0, le=86_400)] = 0.0
     priority: PrioritySettings | None = None
+
+    def __post_init__(self) -> None:
+        if self.host.count(":") == 1:
+            raise ValueError(
+                f"host = {self.host!r} must not include the port, which has its own key"
+            )
 
     @property
     def address(self) -> str:
@@ -99,14 +111,26 @@ def _describe_conflict(first: ControllerSettings, second: ControllerSettings) ->
 
 
 def load_controllers(paths: Iterable[Path]) -> list[ControllerSettings]:
-    """Read the controller files at paths. A directory stands for its *.toml files."""
+    """Read the controller files at paths. A directory stands for its visible *.toml files."""
     controllers = []
     files: dict[str, list[tuple[Path, ControllerSettings]]] = {}  # by address
     for given_path in paths:
-        for path in sorted(given_path.glob("*.toml")) or [given_path]:
+        for path in sorted(given_path.glob("[!.]*.toml")) or [given_path]:
             controllers.append(settings := load_controller_settings(path))
             for other_path, other in files.setdefault(settings.address, []):
                 if conflict := _describe_conflict(other, settings):
                     raise InputError(f"{other_path} and {path} {conflict} of {settings.address}")
             files[settings.address].append((path, settings))
     return controllers
+
+
+def select_shard(
+    controllers: Iterable[ControllerSettings], index: int, count: int
+) -> list[ControllerSettings]:
+    """Return part index of count, with all files of its intersections.
+
+    A file keeps its part when others are added, so a primary and its standby may restart in turn.
+    """
+    return [
+        item for item in controllers if zlib.crc32(str(item.intersection).encode()) % count == index
+    ]

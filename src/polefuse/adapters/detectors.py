@@ -15,7 +15,7 @@ from polefuse.adapters.zones import (
     build_footprint,
     compute_covered_share,
 )
-from polefuse.maps.geometry import DetectorZone, IntersectionMap, measure_reach_m
+from polefuse.maps.geometry import DetectorZone, IntersectionMap, describe_unpublished_zone
 from polefuse.maps.properties import DetectorProperties
 from polefuse.results.schema import Result, UnobservedArea
 
@@ -52,7 +52,7 @@ class DetectorBank:
     def set_map(self, geometry: IntersectionMap, range_m: float) -> None:
         """Use the zones of geometry, unless the settings have their own.
 
-        A new or changed zone calls until a result has observed it. One beyond range_m always does.
+        A new or changed zone calls until a result has observed it. An unpublished one always does.
         """
         if self._settings.zones is None:
             self._set_zones(geometry, range_m)
@@ -69,13 +69,14 @@ class DetectorBank:
         self._distant = {
             index
             for index, zone in enumerate(self.zones)
-            if measure_reach_m(zone.polygon) > range_m
+            if describe_unpublished_zone(zone, geometry.approaches, range_m)
         }
         self._bits = self._compute_bits(state.is_calling for state in self._states)
         self._held_calls = {
             call: start_s for call, start_s in self._held_calls.items() if call[0] in self._bits
         }
         self._class_sets = {state.classes for state in self._states}
+        self._classes = frozenset[str]().union(*self._class_sets)
         self._min_valid_until_s = -math.inf
         self._area: UnobservedArea | None = None
         self._covered: set[int] = set()  # the indices of the zones that _area hides
@@ -91,8 +92,9 @@ class DetectorBank:
         unobserved = self._find_unobserved_zones(result, monotonic_s) | self._distant
         valid_until_s = monotonic_s + self._settings.fail_safe_s - compute_age_s(result, unix_s)
         objects = exclude_ignored(select_objects(result, self._settings.min_score), self._map)
+        boxes = [build_footprint(item) for item in objects if has_class(item, self._classes)]
         footprints = {
-            classes: [build_footprint(item) for item in objects if has_class(item, classes)]
+            classes: [box for box in boxes if has_class(box.item, classes)]
             for classes in self._class_sets
         }
         for index, state in enumerate(self._states):

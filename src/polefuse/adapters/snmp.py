@@ -14,6 +14,7 @@ GET_REQUEST, GET_RESPONSE, SET_REQUEST = 0xA0, 0xA2, 0xA3
 _INTEGER, _OCTET_STRING, _NULL, _OBJECT_ID, _SEQUENCE = 0x02, 0x04, 0x05, 0x06, 0x30
 _COUNTER, _GAUGE = 0x41, 0x42
 _VERSION_1: Final = 0
+_MAX_CACHED_BYTES: Final = 484
 NO_SUCH_NAME: Final = "noSuchName"
 _ERROR_NAMES: Final = ("", "tooBig", NO_SUCH_NAME, "badValue", "readOnly", "genErr")
 
@@ -30,14 +31,21 @@ class Message(NamedTuple):
 
     def decode_bindings(self) -> dict[ObjectId, Value]:
         """Return the values by object. One of another type is None. Raise ValueError if damaged."""
-        values: dict[ObjectId, Value] = {}
-        for _, binding in _split_elements(self.encoded_bindings):
-            (_, name), (tag, content) = _split_elements(binding)
-            value: Value = content if tag == _OCTET_STRING else None
-            if tag in (_INTEGER, _COUNTER, _GAUGE):
-                value = int.from_bytes(content, signed=tag == _INTEGER)
-            values[_decode_object_id(name)] = value
-        return values
+        if len(self.encoded_bindings) > _MAX_CACHED_BYTES:
+            return _decode_bindings.__wrapped__(self.encoded_bindings)
+        return _decode_bindings(self.encoded_bindings).copy()
+
+
+@functools.lru_cache(maxsize=1024)  # Most polls return what the previous one did.
+def _decode_bindings(encoded_bindings: bytes) -> dict[ObjectId, Value]:
+    values: dict[ObjectId, Value] = {}
+    for _, binding in _split_elements(encoded_bindings):
+        (_, name), (tag, content) = _split_elements(binding)
+        value: Value = content if tag == _OCTET_STRING else None
+        if tag in (_INTEGER, _COUNTER, _GAUGE):
+            value = int.from_bytes(content, signed=tag == _INTEGER)
+        values[_decode_object_id(name)] = value
+    return values
 
 
 def _encode_element(tag: int, *parts: bytes) -> bytes:

@@ -102,15 +102,14 @@ class ZoneState:
     ) -> None:
         """Update is_calling with the road users of classes. Unless is_observed, more may exist."""
         west_m, south_m, east_m, north_m = self._bounds_m
-        occupants = (
+        nearby = [
             item
             for west, south, east, north, item in footprints
-            if west <= east_m
-            and east >= west_m
-            and south <= north_m
-            and north >= south_m
-            and self._is_occupant(item)
-        )
+            if west <= east_m and east >= west_m and south <= north_m and north >= south_m
+        ]
+        if not (nearby or self.is_calling or self._visits or self._pending_pulse_count):
+            return
+        occupants = filter(self._is_occupant, nearby)
         if self._properties.mode == "pulse":
             self._update_pulses(occupants, now_s)
         else:

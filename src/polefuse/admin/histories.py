@@ -18,7 +18,7 @@ from polefuse.admin.survival import find_members
 from polefuse.bundles.archives import read_bundle_archive
 from polefuse.config.configuration import SectorEpoch
 from polefuse.config.files import SECRET_MODE, read_file, replace_file
-from polefuse.config.site import Node, Sector, Site
+from polefuse.config.site import Node, Sector, Site, count_radio_sectors
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import list_voters
 from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND
@@ -63,7 +63,7 @@ class HistoryOperator:
         self._node_statuses: dict[str, NodeStatus] = {}  # the latest, by node name
 
     def bootstrap_sectors(self) -> int:
-        """Start the sectors that have never been started, and return how many those were."""
+        """Start the sectors that have never been started, and count their radio sectors."""
         statuses = self._wait_for_replicas(_list_disk_errors)
         empty_ids = _list_empty_sectors(statuses)
         if started_ids := [key for key in empty_ids if not self._is_unstarted(key, statuses)]:
@@ -101,7 +101,7 @@ class HistoryOperator:
         with _report_file_errors():
             for sector in statuses:
                 _get_sent_path(self._directory, sector).unlink(missing_ok=True)
-        return len(empty_ids)
+        return count_radio_sectors(item for item in self._sectors if item.id in empty_ids)
 
     def _is_unstarted(self, sector: int, statuses: _Statuses) -> bool:
         """Return whether the empty replicas of sector cannot have had a history."""

@@ -6,15 +6,24 @@ from typing import Final
 
 from polefuse.admin.cluster_client import ClusterError
 from polefuse.admin.connection import SiteConnection
+from polefuse.config.site import Replica
 
 _MIN_MEASUREMENT_S: Final = 2.0
 
 
 def measure_load_factors(connection: SiteConnection, duration_s: float) -> dict[int, float]:
-    """Return by sector ID the CPU time per pole over duration_s, relative to the mean."""
+    """Return by sector ID the work per pole over duration_s, relative to the mean.
+
+    Each worker's time is divided by its slowness, so a sector on a slow machine is no heavier.
+    """
     site, start = connection.site, connection.fetch_view()
     time.sleep(max(duration_s, _MIN_MEASUREMENT_S))
     end = connection.fetch_view()
+    slowness = {
+        Replica(status.node, worker.index): worker.slowness
+        for status in end.statuses.values()
+        for worker in status.workers
+    }
     sectors = [sector for sector in site.sectors if sector.intersections]
     loads = dict.fromkeys((sector.id for sector in sectors), 0.0)
     for sector in sectors:
@@ -28,8 +37,7 @@ def measure_load_factors(connection: SiteConnection, duration_s: float) -> dict[
             ):
                 name = site.get_node(replica.node).name
                 raise ClusterError(f"cannot measure load while node {name} is down")
-            loads[sector.id] += (after.serving.busy_seconds - before.serving.busy_seconds) / len(
-                sector.poles
-            )
+            busy_s = after.serving.busy_seconds - before.serving.busy_seconds
+            loads[sector.id] += busy_s / len(sector.poles) / (slowness.get(replica) or 1)
     mean_load = statistics.fmean(loads.values())
     return {sector: round(load / mean_load, 3) for sector, load in loads.items()}

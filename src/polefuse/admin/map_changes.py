@@ -5,6 +5,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from polefuse.admin.approaches import derive_approaches
 from polefuse.admin.cluster_client import ClusterError
 from polefuse.admin.connection import OvertakenError, SiteConnection
 from polefuse.admin.map_transfers import MapTransfers
@@ -15,7 +16,6 @@ from polefuse.errors import InputError
 from polefuse.maps.documents import (
     NO_FEATURES,
     compute_map_hash,
-    decode_sector_map,
     encode_sector_map,
 )
 
@@ -46,7 +46,7 @@ def change_map(
         transfers = MapTransfers(connection.directory, connection.client, site, view.statuses)
         hashes = {} if replaces_all else dict(site.map_hashes)
         for sector, replaced in _group_by_sector(site, arrays).items():
-            previous = _load_arrays(transfers, sector, hashes.pop(sector, None))
+            previous = transfers.load_arrays(sector, hashes.pop(sector, None))
             for key in replaced if expected_tag else ():
                 if compute_map_hash(previous.get(key, NO_FEATURES)) != expected_tag:
                     raise StaleMapError(
@@ -61,6 +61,7 @@ def change_map(
                 save_content(content)
                 transfers.upload_content(sector, content)
         target = replace(site, map_hashes=tuple(sorted(hashes.items())))
+        target = derive_approaches(site, target, transfers.load_arrays)
         if target == site:  # A round must still rule out a later revision.
             if not connection.settle_interrupted_change(is_required=True):
                 return
@@ -81,14 +82,3 @@ def _group_by_sector(site: Site, arrays: Mapping[int, bytes]) -> dict[int, dict[
         for sector in site.sectors
     }
     return {sector: group for sector, group in groups.items() if group}
-
-
-def _load_arrays(transfers: MapTransfers, sector: int, map_hash: str | None) -> dict[int, bytes]:
-    if map_hash is None:
-        return {}
-    if (content := transfers.find_content(sector, map_hash)) is None:
-        raise ClusterError(
-            f"no running node has the map of sector {sector}, so nothing was changed; start the "
-            "other nodes or, if it is lost, run `polefuse map set --replace-all`"
-        )
-    return decode_sector_map(content)

@@ -39,8 +39,9 @@ class _RequestDirectory(SiteDirectory):
 
 def _save_map(directory: SiteDirectory, request: MapRequest) -> SavedMap:
     connection = SiteConnection(directory, lambda _: None)
-    intersection = connection.site.get_intersection(f"id:{request.intersection}")
-    reader = MapReader(connection.site.iterate_intersections(), intersection)
+    site = connection.site
+    intersection = site.get_intersection(f"id:{request.intersection}")
+    reader = MapReader(site.iterate_intersections(), intersection, site.range_m)
     reader.add_text("the map", request.text)
     change = reader.build_change()
     change_map(connection, change.arrays, expected_tag=request.expected_tag)

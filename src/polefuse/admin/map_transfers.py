@@ -8,7 +8,12 @@ from polefuse.config.site import Node, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
-from polefuse.maps.documents import get_map_path, read_sector_map, save_sector_map
+from polefuse.maps.documents import (
+    decode_sector_map,
+    get_map_path,
+    read_sector_map,
+    save_sector_map,
+)
 
 
 def _order_nodes(site: Site, sector: int, nodes: Iterable[Node]) -> list[Node]:
@@ -30,6 +35,17 @@ class MapTransfers:
         return read_sector_map(self._path, map_hash) or self._client.find_sector_map(
             _order_nodes(self._site, sector, self._nodes), map_hash
         )
+
+    def load_arrays(self, sector: int, map_hash: str | None) -> dict[int, bytes]:
+        """Return the encoded features of the sector's map by intersection ID."""
+        if map_hash is None:
+            return {}
+        if (content := self.find_content(sector, map_hash)) is None:
+            raise ClusterError(
+                f"no running node has the map of sector {sector}, so nothing was changed; start "
+                "the other nodes or, if it is lost, run `polefuse map set --replace-all`"
+            )
+        return decode_sector_map(content)
 
     def upload_content(self, sector: int, content: bytes) -> None:
         """Raise ClusterError unless two nodes have saved content. The others fetch it later."""

@@ -66,7 +66,7 @@ def wait_for_sectors(
     moving_ids: Container[int],
     report: Callable[[str], None],
 ) -> int:
-    """Wait until sector_ids follow the newest site, and return how many a fault keeps from it.
+    """Wait until sector_ids follow the newest site, and count the radio sectors that cannot.
 
     The sectors in moving_ids must also complete their moves. In the others, a replica that stalls
     after the revision is in force is only reported. Raise ClusterError if a fault stops a move, or
@@ -90,7 +90,7 @@ def wait_for_sectors(
                 if is_moving:
                     raise ClusterError(obstacle)
                 awaited_ids.remove(sector.id)
-                deferred_count += 1
+                deferred_count += len(sector.radio_sectors)
                 continue
             pending += work
             is_required |= needs_work

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from polefuse.admin.access_changes import seal_access
+from polefuse.admin.approaches import derive_approaches
 from polefuse.admin.cluster_client import ClusterError
 from polefuse.admin.cluster_view import ClusterView, check_move, list_pending_work
 from polefuse.admin.connection import OvertakenError, SiteConnection
@@ -18,7 +19,7 @@ from polefuse.config.access import exclude_intersections
 from polefuse.config.configuration import Configuration, validate_change
 from polefuse.config.migration import plan_next_step
 from polefuse.config.pole_edits import assign_key_salts, record_removals
-from polefuse.config.site import Site
+from polefuse.config.site import Site, count_radio_sectors
 from polefuse.errors import InputError
 
 
@@ -44,6 +45,13 @@ def change_site(
         MapTransfers(connection.directory, connection.client, target, nodes).upload_new_maps(
             current
         )
+
+    def load_arrays(sector: int, map_hash: str) -> dict[int, bytes]:
+        nodes = connection.fetch_statuses()
+        transfers = MapTransfers(connection.directory, connection.client, target, nodes)
+        return transfers.load_arrays(sector, map_hash)
+
+    target = derive_approaches(current, target, load_arrays)
     _require_stopped(connection, {*target.destroyed_node_ids} - {*current.destroyed_node_ids})
     prepare_key_files(connection.directory, current, target, connection.access)
     _reset_inherited_credentials(connection, target)
@@ -170,7 +178,7 @@ def _apply_step(connection: SiteConnection, step: Site, moving_ids: set[int]) ->
     current, directory, report = connection.site, connection.directory, connection.report
     previous = {sector.id: sector for sector in current.sectors}
     changed = [sector for sector in step.sectors if sector != previous.get(sector.id)]
-    if step.retention_days != current.retention_days:
+    if (step.retention_days, step.range_m) != (current.retention_days, current.range_m):
         changed = list(step.sectors)  # Each sector decides it as a new epoch.
     # A node that step removes still votes on it.
     nodes = {node.id: node for node in current.nodes + step.nodes}
@@ -186,7 +194,7 @@ def _apply_step(connection: SiteConnection, step: Site, moving_ids: set[int]) ->
     except OSError as error:
         raise InputError(f"{error.filename}: {error.strerror}; nothing was changed") from None
     connection.commit_configuration(Configuration(step, connection.access), view)
-    report(f"Revision {step.revision}: {len(changed)} sector(s) change")
+    report(f"Revision {step.revision}: {count_radio_sectors(changed)} sector(s) change")
     reachable_ids = [item.id for item in changed if not view.list_down_members(step, item)]
     # The member that step replaces may have failed before its new sector started.
     added += [
@@ -198,7 +206,7 @@ def _apply_step(connection: SiteConnection, step: Site, moving_ids: set[int]) ->
     if added:
         new_ids = new_ids if view.has_confirmed_replica else []
         HistoryOperator(directory, step, added, new_ids=new_ids).bootstrap_sectors()
-    deferred_count = len(changed) - len(reachable_ids)
+    deferred_count = count_radio_sectors(item for item in changed if item.id not in reachable_ids)
     deferred_count += wait_for_sectors(connection.refresh_state, reachable_ids, moving_ids, report)
     if deferred_count:
         report(

@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from http import HTTPStatus
 from statistics import median
@@ -19,6 +19,7 @@ from polefuse.admin.survival import (
     find_members,
     forecast_losses,
     has_quorum,
+    predict_node_load,
     select_voters,
 )
 from polefuse.config.site import Node
@@ -31,6 +32,7 @@ from polefuse.replication.interface import PeerStatus
 from polefuse.sector.status import SectorStatus
 
 _EXPIRY_WARNING_PERIOD: Final = timedelta(days=180)
+_MAX_NAMED_LOSS_COUNT: Final = 10
 _TOKEN_WARNING_PERIOD: Final = timedelta(days=14)
 
 
@@ -47,6 +49,7 @@ class NodeSummary(msgspec.Struct):
     disk_use_percent: int | None = None
     version: str | None = None
     zone: str | None = None
+    busiest_worker_percent: int | None = None
 
 
 class SectorSummary(msgspec.Struct):
@@ -96,6 +99,7 @@ def _add_node(
             disk_use_percent=status.disk.used_percent,
             version=status.version,
             zone=node.zone or None,
+            busiest_worker_percent=round(100 * predict_node_load(status, set())),
         )
     )
     reasons = {replica.disk_error or replica.unready_reason or "" for replica in replicas} - {""}
@@ -118,7 +122,7 @@ def _add_node(
     if peer_ids := {item for worker in status.workers for item in worker.stream_only_nodes}:
         summary.problems.append(
             f"node {node.name} exchanges no UDP with the nodes with IDs {sorted(peer_ids)}, so a "
-            "lost packet can make a result late; open the ports in docs/internals/peer-network.md"
+            "lost packet can make a result late; open the ports in docs/install/site.md"
         )
 
 
@@ -183,6 +187,8 @@ def _describe_site_problems(
     nodes: Sequence[NodeStatus], losses: Sequence[LossForecast]
 ) -> Iterator[str]:
     if fatal := [loss.lost for loss in losses if not loss.survives]:
+        if len(fatal) > _MAX_NAMED_LOSS_COUNT + 1:
+            fatal[_MAX_NAMED_LOSS_COUNT:] = [f"{len(fatal) - _MAX_NAMED_LOSS_COUNT} more"]
         yield f"the site would not survive the loss of {' or '.join(fatal)}"
     counts = Counter(node.model_hash for node in nodes)
     for node in nodes:
@@ -223,7 +229,9 @@ def _describe_credentials(nodes: Sequence[NodeStatus]) -> Iterator[str]:
         )
 
 
-def _describe_sector_problems(sector: SectorTopology, state: SectorStatus) -> Iterator[str]:
+def _describe_sector_problems(
+    sector: SectorTopology, state: SectorStatus, is_own_pole: Callable[[int], bool]
+) -> Iterator[str]:
     pole_names = {
         pole.id: f"{pole.name} at {item.name}"
         for item in sector.intersections
@@ -231,14 +239,50 @@ def _describe_sector_problems(sector: SectorTopology, state: SectorStatus) -> It
     }
     for descriptions in state.list_pole_faults().values():
         for pole, description in descriptions.items():
-            yield f"pole {pole} ({pole_names.get(pole, 'being changed')}) {description}"
-    for intersection in state.intersections:
-        if intersection.abstain_reason:
-            yield f"intersection {intersection.id} abstains: {intersection.abstain_reason}"
+            if is_own_pole(pole):
+                yield f"pole {pole} ({pole_names.get(pole, 'being changed')}) {description}"
+
+
+def _add_owner_state(
+    summary: SiteSummary,
+    sector: SectorTopology,
+    shard: Sequence[SectorTopology],
+    state: SectorStatus,
+) -> None:
+    """Report the part of state that belongs to sector. The first of shard gets the unknown IDs."""
+    row = summary.sectors[-1]
+    sector_ids = {item.id: member.id for member in shard for item in member.intersections}
+    pole_sector_ids = {
+        pole.id: member.id
+        for member in shard
+        for item in member.intersections
+        for pole in item.poles
+    }
+
+    def is_own_pole(pole: int) -> bool:
+        return pole_sector_ids.get(pole, sector.shard_id) == sector.id
+
+    for uplink in state.uplinks:
+        if uplink.sector == sector.id:
+            row.budget_use_percent = round(100 * uplink.granted_bytes / uplink.budget_bytes, 1)
+    row.silent_pole_count = sum(map(is_own_pole, state.silent_poles))
+    summary.weak_sensors |= state.weak_sensors
+    summary.unverified_poles += filter(is_own_pole, state.unverified_poles)
+    summary.problems += _describe_sector_problems(sector, state, is_own_pole)
+    abstains = [
+        f"intersection {item.id} abstains: {item.abstain_reason}"
+        for item in state.intersections
+        if item.abstain_reason and sector_ids.get(item.id, sector.shard_id) == sector.id
+    ]
+    row.abstaining_count = len(abstains)
+    summary.problems += abstains
 
 
 def _add_sector(
-    summary: SiteSummary, sector: SectorTopology, replicas: Sequence[tuple[Node, SectorStatus]]
+    summary: SiteSummary,
+    sector: SectorTopology,
+    shard: Sequence[SectorTopology],
+    replicas: Sequence[tuple[Node, SectorStatus]],
 ) -> None:
     voters = select_voters({node.id: state.replica for node, state in replicas})
     ready_replicas = [(node, state) for node, state in replicas if node.id in voters]
@@ -259,12 +303,7 @@ def _add_sector(
     elif owner := next((item for item in ready_replicas if item[1].is_owner), None):
         node, state = owner
         row.primary = node.name
-        row.budget_use_percent = round(100 * state.granted_bytes / state.budget_bytes, 1)
-        row.silent_pole_count = len(state.silent_poles)
-        summary.weak_sensors |= state.weak_sensors
-        row.abstaining_count = sum(bool(item.abstain_reason) for item in state.intersections)
-        summary.problems += _describe_sector_problems(sector, state)
-        summary.unverified_poles += state.unverified_poles
+        _add_owner_state(summary, sector, shard, state)
 
 
 def _build_node(node: NodeTopology) -> Node:
@@ -304,7 +343,7 @@ def fetch_site_summary(directory: SiteDirectory) -> SiteSummary:
     if header.generation and any(_is_credential_failure(item) for item in statuses.values()):
         summary.notes.append(
             "a node that refuses the token or has an unknown certificate may have missed the "
-            "restore; see 'A node that was off' in docs/operating/backups.md"
+            "restore; see 'A node that was off' in docs/operate/backups.md"
         )
     for name, local_revision, revisions in (
         ("site.toml", header.revision, [status.site_revision for status in running]),
@@ -357,8 +396,11 @@ def _summarize_site(
     summary.problems += describe_slow_links(names, peers)
     summary.problems += describe_cut_links(names, _list_running_peers(replicas_by_sector.values()))
     summary.problems += _describe_configuration_problems(statuses)
+    shards = defaultdict(list)
     for sector in topology.sectors:
-        _add_sector(summary, sector, replicas_by_sector[sector.id])
+        shards[sector.shard_id].append(sector)
+    for sector in topology.sectors:
+        _add_sector(summary, sector, shards[sector.shard_id], replicas_by_sector[sector.shard_id])
     running = [status for status in statuses.values() if isinstance(status, NodeStatus)]
     summary.losses += forecast_losses(topology, running)
     summary.problems[:0] = _describe_site_problems(running, summary.losses)

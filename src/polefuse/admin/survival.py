@@ -1,20 +1,19 @@
 """Predicts from the measured load whether the site survives the loss of a node or a zone."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from itertools import combinations
-from typing import Final, NamedTuple
+from typing import Final
 
 import msgspec
 
-from polefuse.config.site import Replica
 from polefuse.config.topology import Topology
 from polefuse.constants import REPLICA_COUNT
 from polefuse.node_api.status import NodeStatus
 from polefuse.replication.interface import ReplicaStatus
 
-# Frames queue before a core is full: in journal/separate-machines.md, they were late from 70%.
-MAX_CPU_PERCENT: Final = 65
+# Frames queue before a core is full. journal/load-balancing.md has runs on both sides of it.
+MAX_LOAD_PERCENT: Final = 75
 
 
 class LossForecast(msgspec.Struct):
@@ -24,12 +23,6 @@ class LossForecast(msgspec.Struct):
     survives: bool
     stopped_sector_count: int  # including those that have no quorum now
     busiest_worker_percent: int
-
-
-class _Role(NamedTuple):
-    worker: Replica
-    cpu_share: float
-    status: ReplicaStatus
 
 
 def find_members(replicas: Iterable[ReplicaStatus]) -> tuple[int, ...]:
@@ -59,52 +52,46 @@ def has_quorum(voters: Mapping[int, ReplicaStatus]) -> bool:
 
 def forecast_losses(topology: Topology, statuses: Sequence[NodeStatus]) -> Iterator[LossForecast]:
     """Yield a forecast for each zone, and then for each running node."""
-    shares = {
-        Replica(node.node, worker.index): worker.cpu_share
-        for node in statuses
-        for worker in node.workers
-    }
-    groups = _list_roles(topology, statuses, shares)
+    replicas = {sector.shard_id: dict[int, ReplicaStatus]() for sector in topology.sectors}
+    for status in statuses:
+        for item in status.sectors:
+            replicas.get(item.id, {})[status.node] = item.replication
+    groups = [select_voters(replicas[sector.shard_id]) for sector in topology.sectors]
+    stopped_count = sum(not has_quorum(group) for group in groups)
+    running_groups = [*filter(has_quorum, groups)]
+    loads = {status.node: predict_node_load(status, set()) for status in statuses}
+
+    def forecast_loss(name: str, lost_ids: Set[int]) -> LossForecast:
+        affected = [group for group in running_groups if not lost_ids.isdisjoint(group)]
+        count = stopped_count + sum(
+            not has_quorum({node: group[node] for node in group.keys() - lost_ids})
+            for group in affected
+        )
+        peer_ids = {node for group in affected for node in group}
+        survivors = (status for status in statuses if status.node not in lost_ids)
+        predicted = (
+            predict_node_load(status, lost_ids) if status.node in peer_ids else loads[status.node]
+            for status in survivors
+        )
+        percent = round(100 * max(predicted, default=0.0))
+        return LossForecast(name, not count and percent <= MAX_LOAD_PERCENT, count, percent)
+
     for zone in sorted({node.zone for node in topology.nodes} - {""}):
         node_ids = {node.id for node in topology.nodes if node.zone == zone}
-        yield _forecast_loss(f"zone {zone}", node_ids, shares, groups)
+        yield forecast_loss(f"zone {zone}", node_ids)
     for status in statuses:
-        yield _forecast_loss(f"node {status.name}", {status.node}, shares, groups)
+        yield forecast_loss(f"node {status.name}", {status.node})
 
 
-def _list_roles(
-    topology: Topology, statuses: Iterable[NodeStatus], shares: Mapping[Replica, float]
-) -> list[list[_Role]]:
-    """Return the voters of each sector: the primary, then the others by priority."""
-    busy_shares = defaultdict[Replica, float](float)
-    hosted = [(Replica(node.node, item.worker), item) for node in statuses for item in node.sectors]
-    for worker, sector in hosted:
-        busy_shares[worker] += sector.serving.busy_share
-    roles = defaultdict[int, dict[int, _Role]](dict)
-    for worker, sector in hosted:
-        # A worker's sockets and threads are charged to its sectors in proportion.
-        share = shares[worker] * sector.serving.busy_share / (busy_shares[worker] or 1)
-        roles[sector.id][worker.node] = _Role(worker, share, sector.replication)
-    groups = []
-    for by_node in (roles[sector.id] for sector in topology.sectors):
-        voters = select_voters({node: role.status for node, role in by_node.items()})
-        nodes = sorted(voters, key=lambda node: by_node[node].status.owner_node != node)
-        groups.append([by_node[node] for node in nodes])
-    return groups
+def predict_node_load(status: NodeStatus, lost_ids: Set[int]) -> float:
+    """Return the load of the node's busiest worker after the loss of the nodes in lost_ids.
 
-
-def _forecast_loss(
-    name: str, lost_ids: Container[int], shares: Mapping[Replica, float], groups: list[list[_Role]]
-) -> LossForecast:
-    """Each surviving replica moves up in its group, and takes the measured load of that role."""
-    predicted = {worker: share for worker, share in shares.items() if worker.node not in lost_ids}
-    stopped_count = 0
-    for group in groups:
-        survivors = [role for role in group if role.worker.node not in lost_ids]
-        stopped_count += not has_quorum({role.worker.node: role.status for role in survivors})
-        for survivor, role in zip(survivors, group, strict=False):
-            predicted[survivor.worker] += max(0.0, role.cpu_share - survivor.cpu_share)
-    percent = round(100 * max(predicted.values(), default=0.0))
-    return LossForecast(
-        name, not stopped_count and percent <= MAX_CPU_PERCENT, stopped_count, percent
-    )
+    If the workers outnumber the cores, it is at least the mean load of those cores.
+    """
+    works = defaultdict[int, float](float)
+    for item in status.sectors:
+        added = (work for node, work in item.work.failovers.items() if node in lost_ids)
+        works[item.worker] += item.work.current + sum(added)
+    cpu_load = sum(works[worker.index] * worker.cpu_slowness for worker in status.workers)
+    loads = (works[worker.index] * worker.slowness for worker in status.workers)
+    return max([cpu_load / status.core_count, *loads])

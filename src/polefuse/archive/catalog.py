@@ -2,7 +2,6 @@
 
 import functools
 import itertools
-import os
 import re
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
@@ -26,18 +25,20 @@ from polefuse.archive.layout import (
     list_intersection_files,
     list_minutes,
     list_quarters,
-    list_sectors,
+    list_shards,
     read_manifest,
 )
 from polefuse.archive.periods import convert_frame
 from polefuse.archive.store import MissingFileError, Store
 from polefuse.errors import InputError
+from polefuse.parallel import count_cores
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
 
 _ALL_FRAMES: Final = range(2**62)
 _ATTEMPT_COUNT: Final = 3
+_INTERSECTION_STRIDE: Final = 2**44  # exceeds every frame
 _MAX_PERIOD_DAYS: Final = 3660
 
 
@@ -45,16 +46,11 @@ class ArchivedIntersection(NamedTuple):
     """The newest description of an intersection, which may since have been removed."""
 
     id: int
-    sector: int
+    shard: int
     name: str
     latitude: float
     longitude: float
     dashboard_url: str
-
-
-def count_cores() -> int:
-    """Return the number of cores that this process may use."""
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def map_in_threads(function: Callable[[Item], Value], items: Iterable[Item]) -> Iterator[Value]:
@@ -90,19 +86,19 @@ class Catalog:
         self.store, self.manifest = store, read_manifest(store)
         self.intersections: dict[int, ArchivedIntersection] = {}
         names = ["intersection", *ArchivedIntersection._fields[2:]]
-        sectors, files = list_sectors(store), list_intersection_files(store)
-        if missing_sectors := sectors.difference(sector for sector, _ in files):
-            path = store.describe_path(f"intersections/sector-{min(missing_sectors)}-*")
+        shards, files = list_shards(store), list_intersection_files(store)
+        if missing_shards := shards.difference(shard for shard, _ in files):
+            path = store.describe_path(f"intersections/shard-{min(missing_shards)}-*")
             raise MissingFileError(f"{path} is missing; restart the archiver to write it again")
-        for sector, path in files:
+        for shard, path in files:
             table = store.read_table(path, names)
             for key, *values in zip(*table.to_pydict().values(), strict=True):
-                self.intersections[key] = ArchivedIntersection(key, sector, *values)
-        self._get_day_sectors = functools.cache(self._list_day_sectors)
+                self.intersections[key] = ArchivedIntersection(key, shard, *values)
+        self._get_day_shards = functools.cache(self._list_day_shards)
         self._get_dates = functools.cache(lambda: list_dates(store))
 
-    def _list_day_sectors(self, first_frame: int) -> set[int]:
-        return {unit.sector for unit in list_days(self.store, first_frame)}
+    def _list_day_shards(self, first_frame: int) -> set[int]:
+        return {unit.shard for unit in list_days(self.store, first_frame)}
 
     def select_intersections(self, names_or_ids: Sequence[str]) -> list[int]:
         """Return the sorted IDs of names_or_ids, or all IDs if it is empty."""
@@ -119,15 +115,15 @@ class Catalog:
             ids |= matches
         return sorted(ids or self.intersections)
 
-    def list_units(self, sector: int, period: range) -> list[Unit]:
+    def list_units(self, shard: int, period: range) -> list[Unit]:
         """Return the longest complete units that overlap period, in order."""
         # Minutes are listed first, because each is deleted after its quarter hour has appeared.
-        minutes, units = list_minutes(self.store, sector), set[Unit]()
+        minutes, units = list_minutes(self.store, shard), set[Unit]()
         minute_dates = (unit.get_parent(DAY_FRAMES).first_frame for unit in minutes)
         for first_frame in {*self._get_dates(), *minute_dates}:
-            day = Unit(first_frame, DAY_FRAMES, sector)
+            day = Unit(first_frame, DAY_FRAMES, shard)
             if day.stop_frame > period.start and first_frame < period.stop:
-                is_merged = sector in self._get_day_sectors(first_frame)
+                is_merged = shard in self._get_day_shards(first_frame)
                 units.update([day] if is_merged else list_quarters(self.store, day))
         parents = (QUARTER_FRAMES, DAY_FRAMES)
         minutes = [unit for unit in minutes if units.isdisjoint(map(unit.get_parent, parents))]
@@ -147,30 +143,30 @@ class Catalog:
         schema = pa.schema(field.with_type(types.get(field.name, field.type)) for field in fields)
         return pa.concat_tables(tables or [schema.empty_table()])
 
-    def _map_sector(
+    def _map_shard(
         self, function: Callable[[list[int], list[Unit]], Value], ids: list[int], period: range
     ) -> Value:
-        sector = self.intersections[ids[0]].sector
+        shard = self.intersections[ids[0]].shard
         for attempt in itertools.count(1):
             try:
-                return function(ids, self.list_units(sector, period))
+                return function(ids, self.list_units(shard, period))
             except MissingFileError:  # An archiver may have merged the minutes meanwhile.
                 if attempt == _ATTEMPT_COUNT:
                     raise
                 self._get_dates.cache_clear()
         raise AssertionError
 
-    def map_sectors(
+    def map_shards(
         self,
         function: Callable[[list[int], list[Unit]], Value],
         intersections: Collection[int],
         period: range,
     ) -> Iterator[Value]:
-        """Yield function(sorted IDs, units) for each sector of intersections, using all cores."""
+        """Yield function(sorted IDs, units) for each shard of intersections, using all cores."""
         groups = defaultdict(list)
         for key in sorted(intersections):
-            groups[self.intersections[key].sector].append(key)
-        return map_in_threads(lambda ids: self._map_sector(function, ids, period), groups.values())
+            groups[self.intersections[key].shard].append(key)
+        return map_in_threads(lambda ids: self._map_shard(function, ids, period), groups.values())
 
     def find_extent(self, intersections: Collection[int]) -> range:
         """Return the period from the first archived frame of intersections to the last."""
@@ -185,7 +181,7 @@ class Catalog:
 
         edges = [
             int(frame)
-            for item in self.map_sectors(find_edges, intersections, _ALL_FRAMES)
+            for item in self.map_shards(find_edges, intersections, _ALL_FRAMES)
             for frame in item
         ]
         if not edges:
@@ -221,8 +217,8 @@ class Catalog:
             )
             is_archived = period.start < extent.stop and period.stop > extent.start
         elif period := range(first_frame, stop_frame):
-            sectors = {self.intersections[key].sector for key in intersections}
-            units = (self.list_units(sector, period) for sector in sectors)
+            shards = {self.intersections[key].shard for key in intersections}
+            units = (self.list_units(shard, period) for shard in shards)
             is_archived = any(self._has_frames(items, period) for items in units)
         else:
             raise InputError(
@@ -264,14 +260,17 @@ class Catalog:
         table = self.read_units(
             "coverage", units, ["intersection", "start_time", "stop_time", *flag_names]
         )
-        keys, starts, stops = (get_array(table, name) for name in table.column_names[:3])
-        flags = [get_array(table, name) for name in flag_names]
-        counts = np.zeros((len(ids), len(flags), len(edges) - 1), np.int64)
-        for (row, key), kind in itertools.product(enumerate(ids), range(len(flags))):
-            if len(rows := np.flatnonzero((keys == key) & flags[kind])):
-                totals = np.append(0, np.cumsum(stops[rows] - starts[rows]))
-                frames = np.column_stack([starts[rows], stops[rows]]).ravel()
-                counts[row, kind] = np.diff(
-                    np.interp(edges, frames, totals.repeat(2)[1:-1]).round()
-                )
-        return counts
+        # The intersections follow each other on one axis, which starts with an empty period.
+        indices = find_intersection_indices(table, ids).astype(np.int64)
+        starts, stops = (get_array(table, name) for name in ("start_time", "stop_time"))
+        keys = indices * _INTERSECTION_STRIDE + starts
+        order = np.argsort(keys, kind="stable")
+        keys = np.append(-_INTERSECTION_STRIDE, keys[order])
+        edge_keys = np.arange(len(ids))[:, None] * _INTERSECTION_STRIDE + edges
+        rows = np.searchsorted(keys, edge_keys, "right") - 1
+        counts = []
+        for name in flag_names:
+            lengths = np.append(0, ((stops - starts) * get_array(table, name))[order])
+            excesses = np.maximum(keys[rows] + lengths[rows] - edge_keys, 0)
+            counts.append(np.diff(np.cumsum(lengths)[rows] - excesses))
+        return np.stack(counts, axis=1)

@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from polefuse.archive.layout import (
     COUNT_KEYS,
@@ -20,6 +21,7 @@ from polefuse.archive.layout import (
     list_minutes,
     list_quarters,
 )
+from polefuse.archive.leg_history import build_leg_table
 from polefuse.archive.store import DamagedFileError, Store
 from polefuse.logs import log_error
 
@@ -48,6 +50,18 @@ def _sum_volumes(table: Any, aggregation: tuple[Any, str], unit: Unit) -> Any:
     return pa.table([starts, *sums.columns], SCHEMAS["counts"].names)
 
 
+def sum_episodes(episodes: Any) -> Any:
+    """Return the rows of episode_totals. max_severity is that of the listed conflicts, or 0."""
+    keys, is_conflict = ["intersection", "kind"], episodes["is_conflict"]
+    severities = pc.if_else(is_conflict, episodes["severity"], pa.scalar(0, pa.float32()))
+    sums = (
+        episodes.append_column("listed_severity", severities)
+        .group_by(keys, use_threads=False)
+        .aggregate([("is_conflict", "sum"), ("probability", "sum"), ("listed_severity", "max")])
+    )
+    return sums.rename_columns(SCHEMAS["episode_totals"].names).cast(SCHEMAS["episode_totals"])
+
+
 def _merge_periods(coverage: Any) -> Any:
     """Join each intersection's consecutive rows that differ only in their times."""
     if not len(coverage):
@@ -69,30 +83,32 @@ def write_quarter(store: Store, quarter: Unit, tables: Mapping[str, Any]) -> Non
     """Write quarter, given its rows of the tables that a minute has."""
     counts = _sum_volumes(tables["passages"], ([], "count_all"), quarter)
     coverage = _merge_periods(tables["coverage"])
-    write_unit(store, quarter, {**tables, "counts": counts, "coverage": coverage})
+    legs = build_leg_table(store, quarter, tables["passages"])
+    write_unit(store, quarter, {**tables, "legs": legs, "counts": counts, "coverage": coverage})
 
 
 def _write_day(store: Store, day: Unit) -> None:
     if quarters := list_quarters(store, day):
         tables = {
             name: _read_tables(store, name, quarters)
-            for name in ("counts", "conflicts", "coverage")
+            for name in ("counts", "conflicts", "episodes", "coverage")
         }
-        totals = _sum_volumes(tables["counts"], ("volume", "sum"), day)
-        coverage = _merge_periods(tables["coverage"])
-        write_unit(store, day, {**tables, "totals": totals, "coverage": coverage})
+        tables["totals"] = _sum_volumes(tables["counts"], ("volume", "sum"), day)
+        tables["episode_totals"] = sum_episodes(tables["episodes"])
+        tables["coverage"] = _merge_periods(tables["coverage"])
+        write_unit(store, day, tables)
 
 
-def compact_sector(store: Store, sector: int, stop_frame: int) -> int:
+def compact_shard(store: Store, shard: int, stop_frame: int) -> int:
     """Merge the units that end by stop_frame. Return how many a damaged file prevents.
 
     Those keep their shorter units, so that nothing is lost and the archiver can continue.
     """
-    minutes = list_minutes(store, sector)
+    minutes = list_minutes(store, shard)
     quarters = sorted({minute.get_parent(QUARTER_FRAMES) for minute in minutes})
     quarters = [quarter for quarter in quarters if quarter.stop_frame <= stop_frame]
     days = {quarter.get_parent(DAY_FRAMES) for quarter in quarters}
-    days.add(Unit(stop_frame - DAY_FRAMES, 0, sector).get_parent(DAY_FRAMES))
+    days.add(Unit(stop_frame - DAY_FRAMES, 0, shard).get_parent(DAY_FRAMES))
     failed_units: list[Unit] = []
     for unit in [*quarters, *sorted(day for day in days if day.stop_frame <= stop_frame)]:
         if is_complete(store, unit) or unit in (
@@ -108,15 +124,15 @@ def compact_sector(store: Store, sector: int, stop_frame: int) -> int:
             write_quarter(store, unit, tables)
         except DamagedFileError as error:
             if not is_complete(store, unit):  # Another archiver may have merged the minutes.
-                log_error("compaction_failed", sector=sector, cause=str(error))
+                log_error("compaction_failed", shard=shard, cause=str(error))
                 failed_units.append(unit)
-    _delete_merged_minutes(store, sector)
+    _delete_merged_minutes(store, shard)
     return len(failed_units)
 
 
-def _delete_merged_minutes(store: Store, sector: int) -> None:
+def _delete_merged_minutes(store: Store, shard: int) -> None:
     for name in reversed(UNIT_TABLES[MINUTE_FRAMES]):
-        minutes = list_minutes(store, sector, name)
+        minutes = list_minutes(store, shard, name)
         quarters = {minute.get_parent(QUARTER_FRAMES) for minute in minutes}
         quarters = {quarter for quarter in quarters if is_complete(store, quarter)}
         for minute in minutes:
@@ -124,11 +140,11 @@ def _delete_merged_minutes(store: Store, sector: int) -> None:
                 store.delete_file(minute.get_path(name))
 
 
-def delete_old_tracks(store: Store, sector: int, first_kept_frame: int) -> None:
+def delete_old_tracks(store: Store, shard: int, first_kept_frame: int) -> None:
     """Delete the tracks of the days that end by first_kept_frame."""
     for first_frame in list_dates(store, "tracks"):
         if first_frame + DAY_FRAMES <= first_kept_frame:
             directory = f"tracks/{format_date(first_frame)}"
-            store.delete_directory(f"{directory}/sector={sector}")
+            store.delete_directory(f"{directory}/shard={shard}")
             if not store.list_names(directory):
                 store.delete_directory(directory)

@@ -1,6 +1,7 @@
 """Ranks near misses by their severity, and intersections by their near misses."""
 
 import functools
+import itertools
 import tempfile
 import threading
 from collections.abc import Collection, Iterator, Sequence
@@ -12,11 +13,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from polefuse.archive.catalog import Catalog, count_cores, find_intersection_indices, get_array
+from polefuse.archive.catalog import Catalog, find_intersection_indices, get_array
+from polefuse.archive.compaction import sum_episodes
 from polefuse.archive.csv_text import format_text, join_lines
-from polefuse.archive.layout import CONFLICT_MEASURES, QUARTER_FRAMES, SCHEMAS, Unit
+from polefuse.archive.layout import CONFLICT_MEASURES, DAY_FRAMES, QUARTER_FRAMES, SCHEMAS, Unit
 from polefuse.archive.periods import convert_frame
 from polefuse.constants import FRAMES_PER_SECOND
+from polefuse.parallel import count_cores
 from polefuse.results.tables import HazardKind
 
 CONFLICT_COLUMNS: Final = (
@@ -26,6 +29,7 @@ CONFLICT_COLUMNS: Final = (
 RANKING_COLUMNS: Final = (
     "intersection",
     "conflicts",
+    "expected_conflicts",
     "observed_hours",
     "conflicts_per_hour",
     "max_severity",
@@ -56,32 +60,39 @@ class ConflictQuery(NamedTuple):
 
 
 class IntersectionRank(NamedTuple):
-    """The count and the rate are None if nothing was found and nothing observed."""
+    """The counts and the rate are None if nothing was found and nothing observed.
+
+    expected_count sums the probabilities of all episodes, and conflicts_per_hour is its rate.
+    """
 
     intersection: int
     conflict_count: int | None
+    expected_count: float | None
     observed_hours: float
     conflicts_per_hour: float | None
     max_severity: float | None
     observed_share: float
 
 
+def _is_inside(unit: Unit, query: ConflictQuery) -> bool:
+    return unit.first_frame in query.period and unit.stop_frame <= query.period.stop
+
+
 def _read_conflicts(
     catalog: Catalog,
     query: ConflictQuery,
+    table_name: str,
     columns: Sequence[str],
     ids: list[int],
     units: list[Unit],
 ) -> Any:
-    """Return at least columns of the conflicts that query selects in units."""
-    is_inside = all(
-        unit.first_frame in query.period and unit.stop_frame <= query.period.stop for unit in units
-    )
+    """Return at least columns of the conflicts or the episodes that query selects in units."""
+    is_inside = all(_is_inside(unit, query) for unit in units)
     filtered = ["intersection", "severity"]
     filtered += ["frame"] * (not is_inside) + ["kind"] * bool(query.kinds)
     columns = list(dict.fromkeys([*columns, *filtered]))
     table = catalog.read_units(
-        "conflicts", units, columns, [name for name in _TEXT_COLUMNS if name in columns]
+        table_name, units, columns, [name for name in _TEXT_COLUMNS if name in columns]
     )
     is_kept = find_intersection_indices(table, ids) >= 0
     is_kept &= get_array(table, "severity") >= np.float32(query.min_severity)
@@ -93,12 +104,31 @@ def _read_conflicts(
     return table if is_kept.all() else table.filter(is_kept)
 
 
-def _rank_sector(
+def _read_totals(catalog: Catalog, query: ConflictQuery, ids: list[int], units: list[Unit]) -> Any:
+    """Return the episode_totals of what query selects in units, with other intersections too."""
+    days = [
+        unit
+        for unit in units
+        if unit.frame_count == DAY_FRAMES and _is_inside(unit, query) and not query.min_severity
+    ]
+    totals = catalog.read_units("episode_totals", days, SCHEMAS["episode_totals"].names)
+    if query.kinds:
+        totals = totals.filter(pc.field("kind").isin(list(query.kinds)))
+    others = sorted(set(units).difference(days))
+    episodes = _read_conflicts(catalog, query, "episodes", SCHEMAS["episodes"].names, ids, others)
+    return pa.concat_tables([totals, sum_episodes(episodes.unify_dictionaries())])
+
+
+def _rank_shard(
     catalog: Catalog, query: ConflictQuery, ids: list[int], units: list[Unit]
 ) -> list[IntersectionRank]:
-    table = _read_conflicts(catalog, query, (), ids, units)
-    rows, severities = find_intersection_indices(table, ids), np.zeros(len(ids), np.float32)
-    np.maximum.at(severities, rows, get_array(table, "severity"))
+    totals = _read_totals(catalog, query, ids, units)
+    # The other intersections go to the last element.
+    rows, sums = find_intersection_indices(totals, ids), np.zeros((3, len(ids) + 1))
+    np.add.at(sums[0], rows, get_array(totals, "conflict_count"))
+    np.add.at(sums[1], rows, get_array(totals, "expected_count"))
+    np.maximum.at(sums[2], rows, get_array(totals, "max_severity"))
+    counts, expected_counts, severities = sums[:, :-1].round(2)
     frame_counts = catalog.count_observed_frames(
         ids, units, np.array([query.period.start, query.period.stop])
     )
@@ -108,14 +138,16 @@ def _rank_sector(
         IntersectionRank(
             key,
             count if count or frame_count else None,
+            expected if count or frame_count else None,
             frame_count / _HOUR_FRAMES,
-            count * _HOUR_FRAMES / frame_count if frame_count else None,
-            round(severity, 2) if count else None,
+            expected * _HOUR_FRAMES / frame_count if frame_count else None,
+            severity if count else None,
             frame_count / len(query.period),
         )
-        for key, count, severity, frame_count in zip(
+        for key, count, expected, severity, frame_count in zip(
             ids,
-            np.bincount(rows, minlength=len(ids)).tolist(),
+            counts.astype(np.int64).tolist(),
+            expected_counts.tolist(),
             severities.tolist(),
             frame_counts[:, 0].tolist(),
             strict=True,
@@ -134,10 +166,10 @@ def rank_intersections(
         ]
         return values if key is RankingKey.RATE else values[::-1]
 
-    sectors = catalog.map_sectors(
-        functools.partial(_rank_sector, catalog, query), query.intersections, query.period
+    shards = catalog.map_shards(
+        functools.partial(_rank_shard, catalog, query), query.intersections, query.period
     )
-    return sorted((item for items in sectors for item in items), key=get_sort_key, reverse=True)[
+    return sorted((item for items in shards for item in items), key=get_sort_key, reverse=True)[
         : query.limit
     ]
 
@@ -153,21 +185,21 @@ def iterate_ranking_csv(catalog: Catalog, query: ConflictQuery, key: RankingKey)
 
 
 class _WorstConflictReader:
-    """Reads the conflicts of sectors, but with a limit not those that cannot be within it."""
+    """Reads the conflicts of shards, but with a limit not those that cannot be within it."""
 
     def __init__(self, catalog: Catalog, query: ConflictQuery) -> None:
         self._catalog, self._query, self._lock = catalog, query, threading.Lock()
         self._severities = np.zeros(0, np.float32)  # the highest so far, up to the limit
 
-    def read_sector(self, ids: list[int], units: list[Unit]) -> Any:
+    def read_shard(self, ids: list[int], units: list[Unit]) -> Any:
         query, names = self._query, SCHEMAS["conflicts"].names
         if query.limit is None:
-            return _read_conflicts(self._catalog, query, names, ids, units)
+            return _read_conflicts(self._catalog, query, "conflicts", names, ids, units)
         # Most files have none of the worst, and one column shows that.
         if len(self._severities) == query.limit:
             query = query._replace(min_severity=float(self._severities.min()))
             units = [unit for unit in units if self._has_candidate(unit, query.min_severity)]
-        table = _read_conflicts(self._catalog, query, names, ids, units)
+        table = _read_conflicts(self._catalog, query, "conflicts", names, ids, units)
         severities = get_array(table, "severity")
         with self._lock:
             self._severities = np.sort(np.append(self._severities, severities))[
@@ -194,6 +226,24 @@ def _tabulate_offsets(query: ConflictQuery) -> Any:
     )
 
 
+def _convert_to_stream(tables: Iterator[Any]) -> tuple[Any, list[Exception]]:
+    """Return an Arrow stream of tables, and a list for the exception that ends it, if any."""
+    errors = list[Exception]()
+    types = dict.fromkeys(_TEXT_COLUMNS, pa.dictionary(pa.int32(), pa.string()))
+    schema = pa.schema(
+        item.with_type(types.get(item.name, item.type)) for item in SCHEMAS["conflicts"]
+    )
+
+    def iterate_batches() -> Iterator[Any]:
+        try:
+            for table in tables:
+                yield from table.to_batches()
+        except Exception as error:  # DuckDB would keep only its text.
+            errors.append(error)
+
+    return pa.RecordBatchReader.from_batches(schema, iterate_batches()), errors
+
+
 def iterate_conflict_csv(catalog: Catalog, query: ConflictQuery) -> Iterator[Any]:
     """Yield the parts of a CSV file with CONFLICT_COLUMNS, worst first, as bytes-like objects."""
     import duckdb  # Only this function needs it, and it takes 0.1 s to load.
@@ -210,7 +260,10 @@ def iterate_conflict_csv(catalog: Catalog, query: ConflictQuery) -> Iterator[Any
         **{name: f"coalesce({name}::DECIMAL(9, 2)::VARCHAR, '')" for name in CONFLICT_MEASURES},
     }
     line = ", ".join(expressions.get(name, name) for name in CONFLICT_COLUMNS)
-    read_sector = _WorstConflictReader(catalog, query).read_sector
+    read_shard = _WorstConflictReader(catalog, query).read_shard
+    batches, errors = _convert_to_stream(
+        catalog.map_shards(read_shard, query.intersections, query.period)
+    )
     # DuckDB spills a sort that exceeds its memory to the directory.
     with (
         tempfile.TemporaryDirectory() as directory,
@@ -220,21 +273,23 @@ def iterate_conflict_csv(catalog: Catalog, query: ConflictQuery) -> Iterator[Any
                 "memory_limit": _MEMORY_LIMIT,
                 "threads": count_cores(),
                 "autoinstall_known_extensions": False,
+                # The stream's size is unknown, so the optimizer would hash it for the joins.
+                "disabled_optimizers": "join_order,build_side_probe_side",
             }
         ) as database,
     ):
         database.register("sites", pa.table(sites))
         database.register("offsets", _tabulate_offsets(query))
-        database.from_arrow(SCHEMAS["conflicts"].empty_table()).create("conflicts")
-        for table in catalog.map_sectors(read_sector, query.intersections, query.period):
-            if len(table):
-                database.from_arrow(table).insert_into("conflicts")
+        database.register("conflicts", batches)
         lines = database.sql(
             f"SELECT concat_ws(',', {line}) || chr(10) FROM conflicts "
             f"JOIN sites USING (intersection) JOIN offsets ON quarter = frame // {QUARTER_FRAMES} "
             f"ORDER BY severity DESC, frame, intersection, a_id, b_id LIMIT {query.limit or 'ALL'}"
         )
         reader: Any = lines.to_arrow_reader(_BATCH_ROW_COUNT)
+        first_batches = list(itertools.islice(reader, 1))  # The sort has then read all input.
+        if errors:
+            raise errors[0]
         yield ",".join(CONFLICT_COLUMNS).encode() + b"\n"
-        for batch in reader:
+        for batch in itertools.chain(first_batches, reader):
             yield join_lines(batch[0])

@@ -44,7 +44,7 @@ _FIXED_LABELS: Final = {
 }
 _TIME_COLUMNS: Final = {"totals": "bin_start", "counts": "bin_start", "passages": "time"}
 # Intersections are queried in groups with at most this many bins in all, which bounds the memory.
-_MAX_GROUP_BIN_COUNT: Final = 100_000
+_MAX_GROUP_BIN_COUNT: Final = 300_000
 
 
 class CountQuery(NamedTuple):
@@ -95,24 +95,41 @@ def _plan_reads(
     return reads
 
 
-def _encode_labels(column: Any, labels: list[str]) -> NDArray[np.int64]:
+def _encode_labels(column: Any, labels: list[str]) -> NDArray[np.int16]:
     """Return the index in labels of each value of a dictionary column. New values are appended."""
-    parts = [np.zeros(0, np.int64)]
-    for chunk in column.chunks:
-        values = chunk.dictionary.to_pylist()
-        labels += sorted(set(values).difference(labels))
-        codes = np.array(list(map(labels.index, values)), np.int64)
-        parts.append(codes.take(np.asarray(chunk.indices)))
-    return np.concatenate(parts)
+    array = column.combine_chunks()
+    values = array.dictionary.to_pylist()
+    labels += sorted(set(values).difference(labels))
+    return np.array(list(map(labels.index, values)), np.int16).take(np.asarray(array.indices))
+
+
+def _find_bins(edges: NDArray[np.int64], frames: NDArray[np.int64]) -> NDArray[np.int32]:
+    """Return the bin of each of frames. It searches once for each run of equal ones."""
+    firsts = np.flatnonzero(np.append(True, frames[1:] != frames[:-1])[: len(frames)])
+    bins = np.searchsorted(edges, frames[firsts], "right") - 1
+    return bins.astype(np.int32).repeat(np.diff(firsts, append=len(frames)))
+
+
+def _combine_codes(codes: Sequence[NDArray[Any]], shape: Sequence[int]) -> NDArray[np.int32]:
+    """Like np.ravel_multi_index, which takes four times as long."""
+    cells = codes[0].astype(np.int32)
+    for item, size in zip(codes[1:], shape[1:], strict=True):
+        cells *= size
+        cells += item
+    return cells
 
 
 def _read_volumes(
     catalog: Catalog, query: CountQuery, ids: list[int], units: list[Unit], edges: NDArray[np.int64]
-) -> tuple[list[list[str]], NDArray[np.int64], NDArray[np.int64]]:
+) -> tuple[list[list[str]], NDArray[np.int64], NDArray[np.int32]]:
     """Return each key's labels, each series' intersection index and labels, and its volumes."""
     labels = [list(_FIXED_LABELS[key]) for key in COUNT_KEYS]
     period, bin_count, parts = query.period, len(edges) - 1, list[tuple[Any, Any, Any]]()
-    for name, items in _plan_reads(catalog, units, period, edges).items():
+    reads = _plan_reads(catalog, units, period, edges)
+    # A day's counts are processed alone, while they are in the CPU's cache.
+    batches = [("counts", [unit]) for unit in reads["counts"] if unit.frame_count == DAY_FRAMES]
+    reads["counts"] = [unit for unit in reads["counts"] if unit.frame_count != DAY_FRAMES]
+    for name, items in [*batches, *(item for item in reads.items() if item[1])]:
         columns = [_TIME_COLUMNS[name], "intersection", *COUNT_KEYS]
         columns += [] if name == "passages" else ["volume"]
         table = catalog.read_units(name, items, columns, COUNT_KEYS)
@@ -124,23 +141,18 @@ def _read_volumes(
         codes = [
             _encode_labels(table[key], item) for key, item in zip(COUNT_KEYS, labels, strict=True)
         ]
-        weights = None if name == "passages" else get_array(table, "volume")
-        parts.append(((rows, *codes), np.searchsorted(edges, frames, "right") - 1, weights))
+        weights = np.ones(len(rows), np.int32) if name == "passages" else get_array(table, "volume")
+        parts.append(((rows, *codes), _find_bins(edges, frames), weights))
     shape = (len(ids), *map(len, labels))
-    cells = [np.ravel_multi_index(codes, shape) for codes, _, _ in parts]
+    cells = [_combine_codes(codes, shape) for codes, _, _ in parts]
     is_used = np.zeros(np.prod(shape), np.bool_)
     for item in cells:
         is_used[item] = True
     first_cells, size = (np.cumsum(is_used) - 1) * bin_count, int(is_used.sum()) * bin_count
-    volumes = sum(
-        np.bincount(first_cells[item] + bins, weights, size)
-        for item, (_, bins, weights) in zip(cells, parts, strict=True)
-    )
-    return (
-        labels,
-        np.argwhere(is_used.reshape(shape)),
-        np.reshape(volumes, (-1, bin_count)).astype(np.int64),
-    )
+    volumes = np.zeros(size, np.int32)
+    for item, (_, bins, weights) in zip(cells, parts, strict=True):
+        np.add.at(volumes, first_cells[item] + bins, weights)
+    return labels, np.argwhere(is_used.reshape(shape)), volumes.reshape(-1, bin_count)
 
 
 def _get_series_key(query: CountQuery, leg: str, movement: str, class_name: str) -> Labels | None:
@@ -182,14 +194,14 @@ def _count_group(
     def get_order(key: Labels) -> list[int]:
         return [[ALL_VALUES, *names].index(name) for name, names in zip(key, labels, strict=True)]
 
-    groups: list[dict[Labels, NDArray[np.int64]]] = [{} for _ in ids]
+    groups: list[dict[Labels, NDArray[np.int32]]] = [{} for _ in ids]
     for (index, leg, movement, class_index), values in zip(series.tolist(), volumes, strict=True):
         if key := get_key(labels[0][leg], labels[1][movement], labels[2][class_index]):
             groups[index][key] = groups[index][key] + values if key in groups[index] else values
     results = []
     for intersection, sums, steps in zip(ids, groups, share_steps.astype(np.int16), strict=True):
         if sums := sums or dict.fromkeys(
-            _list_default_keys(query), np.zeros(len(edges) - 1, np.int64)
+            _list_default_keys(query), np.zeros(len(edges) - 1, np.int32)
         ):
             sums = {key: sums[key] for key in sorted(sums, key=get_order)}
             steps = steps[[int(key[1] == CROSSWALK_MOVEMENT) for key in sums]]
@@ -200,7 +212,7 @@ def _count_group(
     return results
 
 
-def _count_sector(
+def _count_shard(
     catalog: Catalog, query: CountQuery, edges: NDArray[np.int64], ids: list[int], units: list[Unit]
 ) -> list[Volumes]:
     size = max(_MAX_GROUP_BIN_COUNT // len(edges), 1)
@@ -208,33 +220,36 @@ def _count_sector(
     return [item for group in groups for item in _count_group(catalog, query, edges, group, units)]
 
 
+@functools.lru_cache(1024)
+def _format_labels(labels: Labels) -> str:
+    return ",".join(map(format_text, labels))
+
+
+def _encode_values(values: NDArray[Any]) -> tuple[list[int], NDArray[Any]]:
+    """Return the distinct ones of the non-negative values, and the index of each in those."""
+    if values.max() >= values.size:
+        distinct, indices = np.unique(values, return_inverse=True)
+        return distinct.tolist(), indices.reshape(values.shape)
+    is_used = np.bincount(values.ravel("K")) > 0
+    return np.flatnonzero(is_used).tolist(), (np.cumsum(is_used, dtype=np.int32) - 1)[values]
+
+
 def _format_rows(item: Volumes, name: str, bin_texts: Any) -> memoryview:
     """Return the CSV lines of item, by bin and then by series."""
-    volumes, steps = item.volumes.T, item.share_steps.T
-    is_step_used = np.bincount(steps.ravel()) > 0
-    number_indices: NDArray[np.integer]
-    if volumes.max() < volumes.size:
-        numbers, number_indices = np.arange(-1, volumes.max() + 1), volumes + 1
-    else:
-        numbers, number_indices = np.unique(volumes, return_inverse=True)
-    labels = [f",{item.intersection},{','.join(map(format_text, key))}," for key in item.labels]
-    ends = [
-        f",{step / _SHARE_STEPS:g},{format_text(name)}\n" for step in np.flatnonzero(is_step_used)
-    ]
-    # Each line is four pieces from small tables, so one take writes the whole text.
-    pieces: tuple[tuple[Any, NDArray[np.integer]], ...] = (
-        (bin_texts, np.arange(len(volumes))[:, None]),
-        (pa.array(labels), np.arange(len(labels))),
-        (
-            pa.array(["" if number < 0 else str(number) for number in numbers.tolist()]),
-            number_indices,
-        ),
-        (pa.array(ends), (np.cumsum(is_step_used, dtype=np.int32) - 1)[steps]),
+    # Each line is three pieces from small tables, so one take writes the whole text.
+    step_values, step_codes = _encode_values(item.share_steps.T)
+    values, end_indices = _encode_values(
+        (item.volumes.T + 1) * np.int64(len(step_values)) + step_codes
     )
-    indices, start = np.empty((*volumes.shape, len(pieces)), np.int32), 0
-    for column, (texts, text_indices) in enumerate(pieces):
-        indices[..., column], start = start + text_indices, start + len(texts)
-    table = pa.concat_arrays([texts for texts, _ in pieces])
+    shares = [f",{step / _SHARE_STEPS:g},{format_text(name)}\n" for step in step_values]
+    pairs = (divmod(value, len(step_values)) for value in values)
+    ends = [f"{number - 1 if number else ''}{shares[index]}" for number, index in pairs]
+    labels = [f",{item.intersection},{_format_labels(key)}," for key in item.labels]
+    indices = np.empty((*end_indices.shape, 3), np.int32)
+    indices[..., 0] = np.arange(len(bin_texts))[:, None]
+    indices[..., 1] = len(bin_texts) + np.arange(len(labels))
+    indices[..., 2] = len(bin_texts) + len(labels) + end_indices
+    table = pa.concat_arrays([bin_texts, pa.array(labels + ends, pa.string())])
     return join_lines(pc.take(table, indices.ravel(), boundscheck=False))
 
 
@@ -243,11 +258,11 @@ def iterate_count_csv(catalog: Catalog, query: CountQuery) -> Iterator[Any]:
     edges = divide_period(query.period, query.bin_size, query.zone)
     times = (convert_frame(frame, query.zone) for frame in edges[:-1].tolist())
     bin_texts = pa.array([time.isoformat(timespec="seconds") for time in times])
-    count_sector = functools.partial(_count_sector, catalog, query, edges)
-    sectors = catalog.map_sectors(count_sector, query.intersections, query.period)
+    count_shard = functools.partial(_count_shard, catalog, query, edges)
+    shards = catalog.map_shards(count_shard, query.intersections, query.period)
 
     def format_item(item: Volumes) -> memoryview:
         return _format_rows(item, catalog.intersections[item.intersection].name, bin_texts)
 
     yield ",".join(COUNT_COLUMNS).encode() + b"\n"
-    yield from map_in_threads(format_item, itertools.chain.from_iterable(sectors))
+    yield from map_in_threads(format_item, itertools.chain.from_iterable(shards))

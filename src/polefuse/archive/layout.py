@@ -1,6 +1,6 @@
-"""The tables of an archive and the paths of their files. docs/operating/archive.md describes them.
+"""The tables of an archive and the paths of their files. docs/studies/archive.md describes them.
 
-A unit is one sector's minute, quarter hour or UTC day. Its coverage file is written last, and marks
+A unit is one shard's minute, quarter hour or UTC day. Its coverage file is written last, and marks
 it as complete.
 """
 
@@ -52,30 +52,37 @@ _COLUMN_TYPES: Final = {
     "tracks": {"intersection": pa.int32(), "id": pa.int64(), "frame": pa.int64()}
     | {"class": pa.dictionary(pa.int32(), pa.string())}
     | dict.fromkeys(TRACK_MEASURES, pa.int32()),
-    "passages": {"time": _TIME, "intersection": pa.int32(), **_KEYS, "id": pa.int64()},
+    "passages": {"time": _TIME, "intersection": pa.int32(), **_KEYS, "id": pa.int64()}
+    | dict.fromkeys(("entry_heading_deg", "exit_heading_deg"), pa.int32()),
+    "legs": dict.fromkeys(("intersection", "bearing_deg"), pa.int32())
+    | dict.fromkeys(("entry_weight", "exit_weight"), pa.int64()),
     "counts": _COUNTS,
     "totals": _COUNTS,
     "conflicts": {"intersection": pa.int32(), "time": _TIME, "frame": pa.int64()}
     | dict.fromkeys(("kind", "a_class", "b_class"), pa.string())
     | dict.fromkeys(CONFLICT_MEASURES, pa.float32())
     | {"a_id": pa.int64(), "b_id": pa.int64()},
+    "episodes": {"intersection": pa.int32(), "frame": pa.int64(), "kind": pa.string()}
+    | {"severity": pa.float32(), "probability": pa.float32(), "is_conflict": pa.bool_()},
+    "episode_totals": {"intersection": pa.int32(), "kind": pa.string()}
+    | {"conflict_count": pa.int32(), "expected_count": pa.float64(), "max_severity": pa.float32()},
     "coverage": {"intersection": pa.int32(), "start_time": _TIME, "stop_time": _TIME}
     | {"state": pa.string(), "observes_vehicles": pa.bool_(), "observes_pedestrians": pa.bool_()},
     "intersections": {"intersection": pa.int32(), "revision": pa.int64(), "name": pa.string()}
     | {"latitude": pa.float64(), "longitude": pa.float64(), "dashboard_url": pa.string()},
 }
+_NULLABLE_COLUMNS: Final = ("post_encroachment_time_s", "entry_heading_deg", "exit_heading_deg")
 SCHEMAS: Final = {
     table: pa.schema(
-        pa.field(name, item, nullable=name == "post_encroachment_time_s")
-        for name, item in types.items()
+        pa.field(name, item, nullable=name in _NULLABLE_COLUMNS) for name, item in types.items()
     )
     for table, types in _COLUMN_TYPES.items()
 }
 # In the order of writing.
 UNIT_TABLES: Final = {
-    MINUTE_FRAMES: ("passages", "conflicts", "coverage"),
-    QUARTER_FRAMES: ("passages", "counts", "conflicts", "coverage"),
-    DAY_FRAMES: ("counts", "totals", "conflicts", "coverage"),
+    MINUTE_FRAMES: ("passages", "conflicts", "episodes", "coverage"),
+    QUARTER_FRAMES: ("passages", "legs", "counts", "conflicts", "episodes", "coverage"),
+    DAY_FRAMES: ("counts", "totals", "conflicts", "episodes", "episode_totals", "coverage"),
 }
 
 
@@ -101,7 +108,7 @@ class Unit(NamedTuple):
 
     first_frame: int
     frame_count: int
-    sector: int
+    shard: int
 
     @property
     def stop_frame(self) -> int:
@@ -109,16 +116,16 @@ class Unit(NamedTuple):
 
     def get_parent(self, frame_count: int) -> "Unit":
         """Return the unit of frame_count frames in which this one starts."""
-        return Unit(self.first_frame - self.first_frame % frame_count, frame_count, self.sector)
+        return Unit(self.first_frame - self.first_frame % frame_count, frame_count, self.shard)
 
     def get_path(self, table: str) -> str:
         date = format_date(self.first_frame)
         if self.frame_count == DAY_FRAMES:
-            return f"days/{table}/{date}/sector-{self.sector}.parquet"
+            return f"days/{table}/{date}/shard-{self.shard}.parquet"
         time = _get_time(self.first_frame)
         if self.frame_count == MINUTE_FRAMES and table != "tracks":
-            return f"minutes/{table}/sector={self.sector}/{time:%Y%m%dT%H%M}.parquet"
-        return f"{table}/{date}/sector={self.sector}/{time:%H%M}.parquet"
+            return f"minutes/{table}/shard={self.shard}/{time:%Y%m%dT%H%M}.parquet"
+        return f"{table}/{date}/shard={self.shard}/{time:%H%M}.parquet"
 
 
 def _list_matches(store: Store, directory: str, pattern: str) -> list[str]:
@@ -136,51 +143,51 @@ def list_dates(store: Store, table: str = "coverage") -> list[int]:
     return list(map(_parse_time, _list_matches(store, table, r"date=(\d{4}-\d\d-\d\d)")))
 
 
-def list_minutes(store: Store, sector: int, table: str = "coverage") -> list[Unit]:
-    names = _list_matches(store, f"minutes/{table}/sector={sector}", r"(\d{8}T\d{4})\.parquet")
-    return [Unit(_parse_time(name), MINUTE_FRAMES, sector) for name in names]
+def list_minutes(store: Store, shard: int, table: str = "coverage") -> list[Unit]:
+    names = _list_matches(store, f"minutes/{table}/shard={shard}", r"(\d{8}T\d{4})\.parquet")
+    return [Unit(_parse_time(name), MINUTE_FRAMES, shard) for name in names]
 
 
 def list_quarters(store: Store, day: Unit) -> list[Unit]:
-    directory = f"coverage/{format_date(day.first_frame)}/sector={day.sector}"
+    directory = f"coverage/{format_date(day.first_frame)}/shard={day.shard}"
     minutes = (
         60 * int(name[:2]) + int(name[2:])
         for name in _list_matches(store, directory, r"(\d{4})\.parquet")
     )
     return [
-        Unit(day.first_frame + item * MINUTE_FRAMES, QUARTER_FRAMES, day.sector) for item in minutes
+        Unit(day.first_frame + item * MINUTE_FRAMES, QUARTER_FRAMES, day.shard) for item in minutes
     ]
 
 
 def list_days(store: Store, first_frame: int) -> list[Unit]:
-    """Return the unit of each sector whose day from first_frame is complete."""
+    """Return the unit of each shard whose day from first_frame is complete."""
     names = _list_matches(
-        store, f"days/coverage/{format_date(first_frame)}", r"sector-(\d+)\.parquet"
+        store, f"days/coverage/{format_date(first_frame)}", r"shard-(\d+)\.parquet"
     )
     return [Unit(first_frame, DAY_FRAMES, int(name)) for name in names]
 
 
-def list_sectors(store: Store) -> set[int]:
-    """Return the sectors that have minutes, or quarter hours on the first or the last day."""
+def list_shards(store: Store) -> set[int]:
+    """Return the shards that have minutes, or quarter hours on the first or the last day."""
     dates = list_dates(store)
     directories = [
         "minutes/coverage",
         *(f"coverage/{format_date(item)}" for item in dates[:1] + dates[-1:]),
     ]
     return {
-        int(name) for item in directories for name in _list_matches(store, item, r"sector=(\d+)")
+        int(name) for item in directories for name in _list_matches(store, item, r"shard=(\d+)")
     }
 
 
-def get_intersections_path(sector: int, revision: int, intersection: int | None = None) -> str:
+def get_intersections_path(shard: int, revision: int, intersection: int | None = None) -> str:
     """Revision 0 has a file for each intersection that was removed before it could be described."""
     suffix = "" if intersection is None else f"-intersection-{intersection}"
-    return f"intersections/sector-{sector}-revision-{revision}{suffix}.parquet"
+    return f"intersections/shard-{shard}-revision-{revision}{suffix}.parquet"
 
 
 def list_intersection_files(store: Store) -> list[tuple[int, str]]:
-    """Return the sector and the path of each file of intersections, oldest revision first."""
-    pattern = re.compile(r"sector-(\d+)-revision-(\d+)(?:-intersection-\d+)?\.parquet")
+    """Return the shard and the path of each file of intersections, oldest revision first."""
+    pattern = re.compile(r"shard-(\d+)-revision-(\d+)(?:-intersection-\d+)?\.parquet")
     matches = filter(None, map(pattern.fullmatch, store.list_names("intersections")))
     return [
         (int(item[1]), f"intersections/{item[0]}")

@@ -150,7 +150,8 @@ class Store:
     def create_table(self, path: str, table: Any, **options: Any) -> None:
         """Call create_file with table as Parquet. options are those of pq.write_table."""
         sink = pa.BufferOutputStream()
-        defaults = {"compression": "zstd", "row_group_size": _ROW_GROUP_ROW_COUNT}
+        # Queries read many small files, which takes half as long again with zstd.
+        defaults = {"compression": "snappy", "row_group_size": _ROW_GROUP_ROW_COUNT}
         pq.write_table(
             table, sink, store_schema=False, write_page_checksum=True, **defaults | options
         )

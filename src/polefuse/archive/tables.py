@@ -1,4 +1,4 @@
-"""Builds the rows of an archive's tables from a sector's outcomes."""
+"""Builds the rows of an archive's tables from a shard's outcomes."""
 
 import itertools
 import math
@@ -11,6 +11,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from polefuse.archive.layout import CONFLICT_MEASURES, FRAME_MS, SCHEMAS, TRACK_MEASURES
+from polefuse.archive.leg_history import LegHistory
 from polefuse.client.connection import HistoryGap
 from polefuse.constants import CLASS_NAMES, MILLISECOND_NS
 from polefuse.jit import kernel
@@ -18,7 +19,7 @@ from polefuse.results.batches import OutcomeBatch
 from polefuse.results.coverage import ALL_USERS_MASK, PEDESTRIAN_BIT, PROVISIONAL_BIT, VEHICLE_BIT
 from polefuse.results.row_types import Rows
 from polefuse.results.tables import AbstainReason, HazardKind
-from polefuse.studies.conflicts import find_conflicts
+from polefuse.studies.conflicts import LISTED_PROBABILITY, find_conflicts
 from polefuse.studies.movements import NO_MAP, Maps, list_movements
 from polefuse.studies.tracks import Tracks
 from polefuse.studies.trajectories import Trajectories
@@ -44,7 +45,7 @@ _MEASURE_DECIMALS: Final = 2
 _SAME_CONFLICT_FRAMES: Final = 15
 
 
-def _build_table(name: str, columns: dict[str, Any]) -> Any:
+def _build_table(name: str, columns: Any) -> Any:
     return pa.table(columns).select(SCHEMAS[name].names).cast(SCHEMAS[name])
 
 
@@ -92,9 +93,11 @@ def _get_ids(
     return np.asarray(trajectories.samples["id"][users["start"] + frames - users["first_frame"]])
 
 
-def build_passage_table(trajectories: Trajectories, maps: Maps, frames: range) -> Any:
+def build_passage_table(
+    trajectories: Trajectories, maps: Maps, history: LegHistory, frames: range
+) -> Any:
     """Return each vehicle's movement and each crossing of a crosswalk in frames."""
-    movements = list_movements(trajectories, maps, frames)
+    movements = list_movements(trajectories, maps, history, frames)
     users = trajectories.road_users[[item.road_user for item in movements]]
     movement_frames = np.array([item.frame for item in movements], np.int64)
     columns = {
@@ -104,6 +107,8 @@ def build_passage_table(trajectories: Trajectories, maps: Maps, frames: range) -
         "movement": [item.name for item in movements],
         "class": _CLASS_NAMES[users["class_index"]],
         "id": _get_ids(trajectories, users, movement_frames),
+        "entry_heading_deg": [item.entry_heading_deg for item in movements],
+        "exit_heading_deg": [item.exit_heading_deg for item in movements],
     }
     return _build_table("passages", columns)
 
@@ -111,7 +116,8 @@ def build_passage_table(trajectories: Trajectories, maps: Maps, frames: range) -
 def _select_conflicts(rows: list[dict[str, Any]], maps: Maps) -> list[int]:
     """Return the indices of rows to keep. Of close intersections, the nearest has a conflict."""
     kept: dict[frozenset[int], list[int]] = defaultdict(list)
-    for index in sorted(range(len(rows)), key=lambda i: math.hypot(rows[i]["x_m"], rows[i]["y_m"])):
+    ranks = [(not row["is_conflict"], math.hypot(row["x_m"], row["y_m"])) for row in rows]
+    for index in sorted(range(len(rows)), key=ranks.__getitem__):
         row = rows[index]
         others = kept[frozenset((row["a_id"], row["b_id"]))]
         if not (
@@ -125,10 +131,10 @@ def _select_conflicts(rows: list[dict[str, Any]], maps: Maps) -> list[int]:
     return sorted(itertools.chain(*kept.values()), key=lambda index: (rows[index]["frame"], index))
 
 
-def build_conflict_table(
+def build_conflict_tables(
     batch: OutcomeBatch, trajectories: Trajectories, maps: Maps, frames: range
-) -> Any:
-    """Return the near misses of frames."""
+) -> dict[str, Any]:
+    """Return the near misses of frames, and the episodes that may be ones, by table name."""
     margin = _SAME_CONFLICT_FRAMES
     conflicts = find_conflicts(
         batch, trajectories, range(frames.start - margin, frames.stop + margin)
@@ -140,6 +146,8 @@ def build_conflict_table(
         "time": conflict_frames * FRAME_MS + phases_ns // MILLISECOND_NS,
         "frame": conflict_frames,
         "kind": _KIND_NAMES[conflicts["kind"]],
+        "probability": conflicts["probability"],
+        "is_conflict": conflicts["probability"] >= LISTED_PROBABILITY,
     }
     for member in "ab":
         users = trajectories.road_users[conflicts[member]]
@@ -147,10 +155,15 @@ def build_conflict_table(
         columns[f"{member}_id"] = _get_ids(trajectories, users, conflict_frames)
     for name in CONFLICT_MEASURES:
         columns[name] = pa.array(conflicts[name].round(_MEASURE_DECIMALS), from_pandas=True)
-    table = _build_table("conflicts", columns)
-    rows = table.select(["intersection", "frame", "a_id", "b_id", "x_m", "y_m"]).to_pylist()
+    table = pa.table(columns)
+    names = ["intersection", "frame", "a_id", "b_id", "x_m", "y_m", "is_conflict"]
+    rows = table.select(names).to_pylist()
     indices = [index for index in _select_conflicts(rows, maps) if rows[index]["frame"] in frames]
-    return table.take(np.array(indices, np.int64))
+    table = table.take(np.array(indices, np.int64))
+    return {
+        "conflicts": _build_table("conflicts", table.filter(table["is_conflict"])),
+        "episodes": _build_table("episodes", table),
+    }
 
 
 @kernel

@@ -25,18 +25,18 @@ def read_clip(catalog: Catalog, intersection: int, frame: int) -> list[dict[str,
     """Return the frames around frame. objects is None where the tracks are not in the archive."""
     frames = range(frame - _RADIUS_FRAMES, frame + _RADIUS_FRAMES + 1)
     edges = np.arange(frames.start, frames.stop + 1)
-    (observed_counts,) = catalog.map_sectors(
+    (observed_counts,) = catalog.map_shards(
         lambda ids, units: catalog.count_observed_frames(ids, units, edges)[0],
         [intersection],
         frames,
     )
-    sector = catalog.intersections[intersection].sector
-    minutes = {Unit(item, 1, sector).get_parent(MINUTE_FRAMES) for item in frames}
+    shard = catalog.intersections[intersection].shard
+    minutes = {Unit(item, 1, shard).get_parent(MINUTE_FRAMES) for item in frames}
     minutes = {unit for unit in minutes if catalog.store.has_file(unit.get_path("tracks"))}
     table = catalog.read_units("tracks", minutes, SCHEMAS["tracks"].names, ["class"])
     is_near = abs(get_array(table, "frame") - frame) <= _RADIUS_FRAMES
     objects: dict[int, list[dict[str, Any]]] = {
-        item: [] for item in frames if Unit(item, 1, sector).get_parent(MINUTE_FRAMES) in minutes
+        item: [] for item in frames if Unit(item, 1, shard).get_parent(MINUTE_FRAMES) in minutes
     }
     for row in table.filter(
         is_near & (get_array(table, "intersection") == intersection)

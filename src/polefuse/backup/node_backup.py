@@ -42,21 +42,24 @@ class BackupSummary(NamedTuple):
 
 
 class _StartClock:
-    """Bounds the frame in which the backup began, although this machine's clock may be fast."""
+    """Bounds the frame in which the backup began, although this machine's clock may be wrong."""
 
     def __init__(self, source: DataDirectory) -> None:
         self._source = source
-        self._frame = time.time_ns() // FRAME_PERIOD_NS
+        self._wall_frame = time.time_ns() // FRAME_PERIOD_NS
         self._first_record: RunEnd | None = None
+        self._group_frame: int | None = None
+        self.read_start_frame()
 
     def read_start_frame(self) -> int:
-        """Return the bound. The run record lowers it only if written since the first call."""
+        """Return the bound by the group clock once the node has written its run record again."""
         with contextlib.suppress(OSError, ValueError):
             record = self._source.read_run_end()
             self._first_record = self._first_record or record
             if record.frame > self._first_record.frame:
-                self._frame = min(self._frame, record.frame)
-        return self._frame
+                frame = record.frame - 1  # The record names the time of its next write.
+                self._group_frame = min(self._group_frame or frame, frame)
+        return self._group_frame or self._wall_frame
 
 
 @dataclass
@@ -92,9 +95,8 @@ class _SectorJob:
     def _describe_gap(self, source: SavedReplica, held: FrameSet) -> str | None:
         if self._first_stop_frame is None:
             self._first_stop_frame = source.stop_frame
-        # The clock may be slow, and a node that was paused first saves old frames.
-        start_frame = self.clock.read_start_frame()
-        current_frame = max(self._first_stop_frame, start_frame - MAX_UNSAVED_FRAMES)
+        # The next manifest may still lack results that were delivered before the backup began.
+        current_frame = max(self._first_stop_frame, self.clock.read_start_frame())
         if self._required_stop_frame is None and source.stop_frame > current_frame:
             self._required_stop_frame = source.stop_frame
         first_frame = source.epochs[0].first_frame

@@ -91,6 +91,7 @@ class BundleStore:
             log_warning("bundle_invalid", bundle=bundle.hash, error=error)
             self.problems[bundle.hash] = str(error)
         else:
+            _ = bundle.reference  # cached here, so that no frame waits for it
             self.loaded.setdefault(bundle.hash, bundle)
         self._archives[bundle.hash] = content
         return bundle.hash

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from polefuse.camera.detector import Image
 from polefuse.camera.geometry import CameraModel
 
+FROZEN_FAULT: Final = "its image is frozen"
 _SAMPLE_STRIDE: Final = 3
 _MIN_CONTRAST: Final = 4.0  # the standard deviation of the grey levels
 # A frozen picture that is encoded again repeats with the period of the key frames.
@@ -78,7 +79,7 @@ class ImageMonitor:
             return "its image is dark or covered"
         self._update_frozen_state(zlib.crc32(samples.data), time_s)
         if self._is_frozen:
-            return "its image is frozen"
+            return FROZEN_FAULT
         if time_s - self._compared_s >= _COMPARISON_INTERVAL_S:
             self._compare_background(_compute_spectra(image), time_s)
         return self._mismatch if self._mismatch_count >= _CONFIRMATION_COUNT else None

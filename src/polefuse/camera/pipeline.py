@@ -19,8 +19,9 @@ from polefuse.camera.calibration import calibrate_camera
 from polefuse.camera.detector import Boxes, Detector, Image
 from polefuse.camera.field_of_view import compute_field_of_view, draw_region, find_inner_pixels
 from polefuse.camera.footprints import estimate_footprints
+from polefuse.camera.freeze_detection import FreezeDetector
 from polefuse.camera.geometry import add_height
-from polefuse.camera.image_checks import ImageMonitor
+from polefuse.camera.image_checks import FROZEN_FAULT, ImageMonitor
 from polefuse.camera.settings import CameraSettings, load_camera_file
 from polefuse.camera.stream import StreamError, VideoImage, follow_camera
 from polefuse.constants import FRAME_PERIOD_S, SECOND_NS
@@ -62,9 +63,19 @@ class CalibratedCamera:
         self._region = draw_region(size_px, settings.region_px)
         self.field_of_view_m = compute_field_of_view(self._model, self._region, self._input_scale)
         self.monitor = ImageMonitor(snapshot, self._model, settings.freeze_timeout_s)
+        self._freeze_detector = FreezeDetector(settings.still_timeout_s)
         # Each keeps the tables of one conversion. Resizing is cheaper before that to RGB.
         self._resizer, self._converter = VideoReformatter(), VideoReformatter()
         self.locate_boxes(Boxes(np.array([[0.4, 0.8, 0.6, 0.9]]), np.ones(1), ["car"]))  # compiles
+
+    def mark_freeze(self, item: VideoImage | StreamError) -> VideoImage | StreamError:
+        """Return item with is_frozen. The decoding thread must pass every item."""
+        if isinstance(item, StreamError):
+            if not self.settings.is_stream:  # A video file repeats its images.
+                self._freeze_detector = FreezeDetector(self.settings.still_timeout_s)
+            return item
+        time_s = item.capture_s - time.time() + time.monotonic()
+        return item._replace(is_frozen=self._freeze_detector.detect_freeze(item.frame, time_s))
 
     def process_frame(self, frame: av.VideoFrame, time_s: float) -> list[dict[str, Any]] | str:
         """Return the detections in frame, or why it cannot be used. time_s is monotonic."""
@@ -144,6 +155,7 @@ class CameraPipeline:
                 thread.join()
 
     def _replace_pending(self, camera: CalibratedCamera, item: VideoImage | StreamError) -> None:
+        item = camera.mark_freeze(item)
         with self._condition:
             self._pending[camera] = item
             self._condition.notify()
@@ -167,6 +179,8 @@ class CameraPipeline:
             if not camera.settings.is_stream:
                 camera.monitor.forget_images()
             self._report_fault(camera, f"its source is lost: {item}")
+        elif item.is_frozen:
+            self._report_fault(camera, FROZEN_FAULT)
         elif isinstance(detections := camera.process_frame(item.frame, time.monotonic()), str):
             self._report_fault(camera, detections)
         else:

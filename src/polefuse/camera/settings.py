@@ -78,6 +78,9 @@ class CameraSettings(Record, frozen=True):
     region_px: Annotated[tuple[_Pair, ...], Meta(min_length=3, max_length=100)] = ()
     latency_s: Annotated[float, Meta(ge=0, le=0.5)] = 0.1
     freeze_timeout_s: Annotated[float, Meta(ge=0.5, le=60)] = 5.0
+    # With inf, an empty street stays observed and places no calls, but a picture that freezes on it
+    # under a clock or at a constant bit rate is never found. See journal/frozen-pictures.md.
+    still_timeout_s: Annotated[float, Meta(ge=6)] = 9.0
 
     @property
     def is_stream(self) -> bool:

@@ -42,6 +42,7 @@ class VideoImage(NamedTuple):
     frame: av.VideoFrame
     capture_s: float  # Unix time
     has_camera_time: bool = False  # capture_s is from the stream's RTCP sender reports
+    is_frozen: bool = False
 
 
 class CaptureClock:

@@ -2,7 +2,6 @@
 
 import logging
 import os
-import re
 from pathlib import Path
 from typing import Annotated, Final
 
@@ -10,25 +9,18 @@ import pyarrow as pa
 import typer
 from prometheus_client import CollectorRegistry, start_http_server
 
-from polefuse.archive.follower import Shard, SiteFollower
+from polefuse.archive.follower import Part, SiteFollower
 from polefuse.archive.store import Store
 from polefuse.archive.writer import DEFAULT_TRACK_RETENTION_DAYS
 from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption, run_with_client
-from polefuse.cli.server_addresses import parse_address
+from polefuse.cli.server_addresses import parse_address, parse_shard
 from polefuse.client import Client
 from polefuse.errors import InputError
 from polefuse.logs import configure_logging
-from polefuse.server.runtime.heap import map_large_blocks
+from polefuse.server.runtime.heap import keep_large_blocks, use_single_arena
 
 _DEFAULT_METRICS_PORT: Final = 7391
 _NICENESS: Final = 10
-
-
-def _parse_shard(text: str) -> Shard:
-    match = re.fullmatch(r"([0-9]{1,9})/([1-9][0-9]{0,8})", text)
-    if not match or int(match[1]) > int(match[2]):
-        raise InputError(f"--shard: expected I/N with I from 1 to N, such as 2/4, got {text!r}")
-    return Shard(int(match[1]) % int(match[2]), int(match[2]))
 
 
 def run_command(
@@ -36,7 +28,7 @@ def run_command(
         str, typer.Option("--output", metavar="ARCHIVE", help="Directory or s3://BUCKET/PREFIX.")
     ] = "archive",
     shard: Annotated[
-        str, typer.Option(metavar="I/N", help="Archive the sectors whose ID is I modulo N.")
+        str, typer.Option(metavar="I/N", help="Archive only part I of N of the site.")
     ] = "1/1",
     track_retention_days: Annotated[
         float, typer.Option(help="Delete older tracks. The other tables are kept for good.")
@@ -56,7 +48,7 @@ def run_command(
         raise InputError(
             f"--track-retention-days must be above 0 and at most 36500, got {track_retention_days}"
         )
-    store, sectors = Store(location), _parse_shard(shard)
+    store, part = Store(location), Part(*parse_shard(shard))
     registry = CollectorRegistry()
     if listen:
         host, port = parse_address(listen, "--listen", _DEFAULT_METRICS_PORT)
@@ -65,13 +57,14 @@ def run_command(
         except OSError as error:
             raise InputError(f"--listen {listen}: {error.strerror}") from None
     configure_logging(logging.StreamHandler())
-    # The allocators would otherwise keep 100 MB of freed arrays. See journal/archive.md.
-    map_large_blocks()
+    # Each minute then reuses the previous one's memory. See journal/archive.md.
+    use_single_arena()
+    keep_large_blocks()
     pa.set_memory_pool(pa.system_memory_pool())
     os.nice(_NICENESS)  # The host may also run a node.
 
     async def follow_site(client: Client) -> None:
-        follower = SiteFollower(client, store, sectors, track_retention_days)
+        follower = SiteFollower(client, store, part, track_retention_days)
         registry.register(follower)
         await follower.follow_site()
 

@@ -18,9 +18,7 @@ def run_command(
     """Copy the data directory of a running or stopped node."""
     start_s = time.time()
     summary = back_up_node(data, output)
-    print(
-        f"Backed up {summary.sector_count} sector(s); copied {summary.copied_bytes / 1e6:,.1f} MB"
-    )
+    print(f"Backed up {summary.sector_count} shard(s); copied {summary.copied_bytes / 1e6:,.1f} MB")
     for problem in summary.problems:
         print(f"error: the backup is incomplete: {problem}", file=sys.stderr)
     if summary.problems:

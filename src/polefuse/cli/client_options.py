@@ -33,6 +33,15 @@ UrlsOption = Annotated[
     list[str] | None,
     typer.Option("--url", help="Base URL of a node, instead of site.toml. May be repeated."),
 ]
+# It saves a sixth of the servers' packets. It is off by default because it delays every start and
+# takes 100 MB. Use it for a process that follows whole sectors. See journal/packets.md.
+PackedOption = Annotated[
+    bool,
+    typer.Option(
+        "--packed",
+        help="Receive a third of the bytes when following most of a sector. It starts more slowly.",
+    ),
+]
 TokenFileOption = Annotated[
     Path | None,
     typer.Option(
@@ -81,6 +90,7 @@ def run_with_client(
     urls: list[str] | None,
     token_file: Path | None,
     action: Callable[[Client], Awaitable[Value]],
+    packed: bool = False,
 ) -> Value:
     """Run action with a client built from the options. Exit with status 1 if no node answers."""
     directory = SiteDirectory(site_directory)
@@ -93,7 +103,7 @@ def run_with_client(
 
     async def run_action() -> Value:
         _cancel_on_sigterm()
-        async with Client(node_urls, token, ca_path) as client:
+        async with Client(node_urls, token, ca_path, packed=packed) as client:
             return await action(client)
 
     try:

@@ -44,7 +44,7 @@ def run_command(
         RankingKey | None,
         typer.Option(
             "--rank",
-            help="List intersections instead, by their conflicts per hour or their worst conflict.",
+            help="List intersections instead, by expected conflicts per hour or the worst one.",
         ),
     ] = None,
     limit: Annotated[

@@ -23,7 +23,8 @@ def run_command(
         Path, typer.Option("--output", metavar="DIR", help="Directory for the report.")
     ],
     signal_count: Annotated[int, typer.Option("--signals", min=1, max=25)] = 5,
-    seed_count: Annotated[int, typer.Option("--seeds", min=1, max=100, help="From seed 1.")] = 5,
+    seed_count: Annotated[int, typer.Option("--seeds", min=1, max=100)] = 5,
+    first_seed: Annotated[int, typer.Option(min=1, max=10**9)] = 1,
     duration_s: Annotated[
         int, typer.Option(min=300, max=7200, help="Of each run. None depart in its last 180 s.")
     ] = 780,
@@ -46,6 +47,7 @@ def run_command(
         raise InputError(f"--output {output_directory}: {error.strerror}") from None
     with handle_run_exit(), work_directory, ProgressDisplay() as progress:
         corridor = Corridor(signal_count, duration_s, Path(work_directory.name))
-        experiment = run_experiment(corridor, range(1, seed_count + 1), profile.value, progress)
+        seeds = range(first_seed, first_seed + seed_count)
+        experiment = run_experiment(corridor, seeds, profile.value, progress)
     print(format_report(experiment))
     write_report(experiment, output_directory)

@@ -8,16 +8,19 @@ import typer
 
 from polefuse.cli.server_addresses import (
     ServersOption,
+    ShardSizeOption,
     parse_server_addresses,
     parse_zone_links,
     parse_zones,
 )
 from polefuse.config.pole_table import add_pole_table
+from polefuse.config.shards import group_sectors
 from polefuse.config.site import MAX_WORKER_COUNT, Node, Site
-from polefuse.config.site_builder import build_site
-from polefuse.config.site_directory import write_site_directory
+from polefuse.config.site_builder import build_site, extract_sectors
+from polefuse.config.site_directory import SiteDirectory, write_site_directory
+from polefuse.errors import InputError
 
-# Measured at 20 objects per intersection; see docs/results/performance.md.
+# Measured at 20 objects per intersection; see docs/measurements/performance.md.
 STORED_BYTES_PER_RESULT = 330
 
 
@@ -28,6 +31,12 @@ def _resolve_bundle(bundle: str) -> str:
 
     load_bundle(bundle)
     return bundle if bundle in BUILT_IN_NAMES else str(Path(bundle).resolve())
+
+
+def _get_initial_bundle(directory: SiteDirectory, site: Site) -> str:
+    if any(sector.bundle_hashes for sector in site.sectors):
+        raise InputError(f"{directory.path} has rolled out other bundles; select one with --bundle")
+    return directory.resolve_bundle(site)
 
 
 def _estimate_disk_bytes(site: Site) -> Counter[int]:
@@ -43,7 +52,10 @@ def _estimate_disk_bytes(site: Site) -> Counter[int]:
 def run_command(
     poles: Annotated[
         Path,
-        typer.Argument(help="CSV with name, intersection, sector, latitude, longitude, heading."),
+        typer.Argument(
+            help="CSV with name, intersection, sector, latitude, longitude, heading. Or another "
+            "site's directory, whose sectors the new site takes over without their history."
+        ),
     ],
     servers: ServersOption,
     retention_days: Annotated[
@@ -56,16 +68,23 @@ def run_command(
     workers: Annotated[
         int, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Cores per server.")
     ] = 2,
-    budget_mbit_s: Annotated[float, typer.Option(help="Uplink budget of each sector.")] = 20.0,
+    budget_mbit_s: Annotated[
+        float, typer.Option(help="Uplink budget of each sector of the CSV file.")
+    ] = 20.0,
     bundle: Annotated[
-        str, typer.Option(help="compact, dense, or a path that every server and pole has.")
-    ] = "compact",
+        str | None,
+        typer.Option(
+            help="compact, dense, detections, or a path that every server and pole has.",
+            show_default="compact, or that of the other site",
+        ),
+    ] = None,
     zones: Annotated[
         str, typer.Option(metavar="ZONE,...", help="The zone, such as a building, of each server.")
     ] = "",
     round_trips_ms: Annotated[
         str, typer.Option(metavar="ZONE:ZONE=MS,...", help="Round trips, if the zones' differ.")
     ] = "",
+    sectors_per_shard: ShardSizeOption = None,
 ) -> None:
     """Create a site file, certificates, API tokens and one key file per pole."""
     addresses = parse_server_addresses(servers)
@@ -75,14 +94,19 @@ def run_command(
         Node(index, f"node-{index}", host, port, workers, zone=zone_names[index])
         for index, (host, port) in enumerate(addresses)
     ]
-    sectors = add_pole_table([], poles, budget_mbit_s)
+    source = SiteDirectory(poles).load_site() if poles.is_dir() else None
+    sectors = extract_sectors(source) if source else add_pole_table([], poles, budget_mbit_s)
+    if bundle is None:
+        bundle = _get_initial_bundle(SiteDirectory(poles), source) if source else "compact"
     site = build_site(
         name,
         nodes,
-        sectors,
+        group_sectors(sectors, nodes, sectors_per_shard, zone_links),
         retention_days=retention_days,
         bundle=_resolve_bundle(bundle),
         zone_links=zone_links,
+        routing=source.routing if source else "pair",
+        range_m=source.range_m if source else None,
     )
     directory = write_site_directory(site_directory, site)
 
@@ -92,6 +116,8 @@ def run_command(
     print(
         f"Sectors: {len(sectors):,}; intersections: {len(intersections):,}; poles: {pole_count:,}"
     )
+    if len(site.sectors) < len(sectors):
+        print(f"The sectors share replicas in {len(site.sectors):,} shard(s).")
     print(f"Results of {retention_days:g} days at 20 objects per intersection, without headroom:")
     disk_bytes = _estimate_disk_bytes(site)
     for node in nodes:

@@ -1,12 +1,11 @@
 """polefuse map"""
 
+import asyncio
 import sys
-from collections import Counter
-from contextlib import aclosing
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
 from polefuse.admin.connection import SiteConnection
@@ -21,16 +20,12 @@ from polefuse.client.names import fetch_intersection_names
 from polefuse.config.files import replace_file
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.config.topology import SiteTime
-from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.errors import InputError
 from polefuse.maps import documents
-from polefuse.maps.geojson import MapReader
-from polefuse.maps.proposals import MapProposer, Sighting
-from polefuse.results.schema import parse_result
+from polefuse.maps.geojson import MapReader, parse_site_map
+from polefuse.maps.proposals import propose_features
 
-_FRAME_STRIDE = 2
-_MIN_SCORE = 0.5
+_CONCURRENT_SHARD_COUNT = 3
 
 command = typer.Typer(no_args_is_help=True)
 
@@ -53,13 +48,13 @@ def _read_text(path: Path) -> str:
         raise InputError(f"{path}: {error.strerror}") from None
     except UnicodeError:
         raise InputError(
-            f"{path}: GeoJSON must be text in UTF-8; save it in that encoding"
+            f"{path}: not text in UTF-8; export the layer as GeoJSON in that encoding"
         ) from None
 
 
 def _read_files(site: Site, paths: list[Path], intersection: str | None) -> dict[int, bytes]:
     only_intersection = None if intersection is None else site.get_intersection(intersection)
-    reader = MapReader(site.iterate_intersections(), only_intersection)
+    reader = MapReader(site.iterate_intersections(), only_intersection, site.range_m)
     for path in paths:
         reader.add_text(str(path), _read_text(path))
     change = reader.build_change()
@@ -165,29 +160,24 @@ def get_map(
 
 
 async def _propose_features(
-    client: Client, context: documents.MapContext, minutes: float
+    client: Client, ids: list[int], minutes: float, limit: asyncio.Semaphore
 ) -> list[documents.Feature]:
-    key, proposer = context.intersection, MapProposer(context)
-    urls = await client.connection.find_replicas(key)
-    body = await client.connection.fetch_hedged(urls, f"/v1/intersections/{key}/time")
-    now_s = msgspec.json.decode(body, type=SiteTime).time_ms / 1000
-    last_frame = int(now_s - 1) * FRAMES_PER_SECOND
-    first_frame = last_frame - round(60 * minutes * FRAMES_PER_SECOND)
-    async with aclosing(client.replay_json(key, first_frame, last_frame)) as lines:
-        index = 0
-        async for line in lines:
-            if isinstance(line, bytes) and (index := index + 1) % _FRAME_STRIDE == 0:
-                result = parse_result(line)
-                for item in result.objects:
-                    if item.score >= _MIN_SCORE and item.class_name != "pedestrian":
-                        position_m, time_s = (
-                            complex(item.x_m, item.y_m),
-                            result.capture_time_ms / 1000,
-                        )
-                        velocity_m_s = complex(item.vx_m_s, item.vy_m_s)
-                        sighting = Sighting(time_s, position_m, velocity_m_s, item.length_m)
-                        proposer.add_sighting(item.id, sighting)
-    return list(proposer.propose_features())
+    """ids are in one shard."""
+    # Imported here because the other commands do not need Numba.
+    from polefuse.client.sightings import fetch_sightings
+
+    features = []
+    async with limit:
+        for key, sightings in (await fetch_sightings(client.connection, ids, 60 * minutes)).items():
+            context = (await fetch_intersection_document(client.connection, key)).polefuse
+            proposed = await asyncio.to_thread(list, propose_features(context, sightings))
+            counts = Counter(feature.properties["kind"] for feature in proposed)
+            report_progress(
+                f"{context.name}: {counts['approach']} approach(es), "
+                f"{counts['stop_line']} stop line(s)"
+            )
+            features += proposed
+    return features
 
 
 @command.command("propose")
@@ -207,18 +197,23 @@ def propose_map(
     """Write approaches and stop lines that fit the saved traffic. This changes nothing."""
 
     async def build_content(client: Client) -> bytes:
-        names, features = await fetch_intersection_names(client), []
-        for key in dict.fromkeys(map(names.find_id, intersections) if intersections else names.ids):
-            document = await fetch_intersection_document(client.connection, key)
-            if intersections or not document.features:
-                proposed = await _propose_features(client, document.polefuse, minutes)
-                counts = Counter(feature.properties["kind"] for feature in proposed)
-                report_progress(
-                    f"{document.polefuse.name}: {counts['approach']} approach(es), "
-                    f"{counts['stop_line']} stop line(s)"
-                )
-                features += proposed
-        return _format_collection(features)
+        names = await fetch_intersection_names(client)
+        if intersections:
+            ids = set(map(names.find_id, intersections))
+        else:
+            ids = set(names.ids) - parse_site_map(await fetch_site_map(client.connection)).keys()
+        groups = defaultdict[int, list[int]](list)
+        for sector in (await client.get_topology()).sectors:
+            groups[sector.shard_id] += (item.id for item in sector.intersections if item.id in ids)
+        limit = asyncio.Semaphore(_CONCURRENT_SHARD_COUNT)
+        parts = await asyncio.gather(
+            *(
+                _propose_features(client, group, minutes, limit)
+                for group in groups.values()
+                if group
+            )
+        )
+        return _format_collection([feature for part in parts for feature in part])
 
     _require_new_file(output_path)
     content = client_options.run_with_client(site_directory, urls, token_file, build_content)

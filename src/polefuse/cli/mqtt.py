@@ -9,6 +9,7 @@ import typer
 from polefuse.adapters.events import verify_intersections
 from polefuse.adapters.sdsm import MessageFormat
 from polefuse.cli.client_options import (
+    PackedOption,
     SiteOption,
     TokenFileOption,
     UrlsOption,
@@ -18,7 +19,8 @@ from polefuse.cli.client_options import (
 from polefuse.cli.extras import require_extra
 from polefuse.client import Client
 from polefuse.config.files import load_client_tls
-from polefuse.config.site import MAX_PORT, is_loopback_host, validate_host
+from polefuse.config.site import MAX_PORT, is_loopback_host
+from polefuse.config.site_validation import validate_host
 from polefuse.errors import InputError
 
 _MAX_INTERSECTION_COUNT = 100
@@ -43,6 +45,7 @@ def run_command(
     message_format: Annotated[
         MessageFormat, typer.Option("--format", help="SAE J2735 JER, or the JSON of USDOT's ODE.")
     ] = MessageFormat.JER,
+    packed: PackedOption = False,
     site_directory: SiteOption = Path(),
     urls: UrlsOption = None,
     token_file: TokenFileOption = None,
@@ -84,4 +87,4 @@ def run_command(
         await verify_intersections(client, intersection_ids)
         await publish_results(client, sorted(set(intersection_ids)), settings)
 
-    run_with_client(site_directory, urls, token_file, run_bridge)
+    run_with_client(site_directory, urls, token_file, run_bridge, packed)

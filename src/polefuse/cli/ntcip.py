@@ -8,9 +8,15 @@ from typing import Annotated
 
 import typer
 
-from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption, run_with_client
+from polefuse.cli.client_options import (
+    PackedOption,
+    SiteOption,
+    TokenFileOption,
+    UrlsOption,
+    run_with_client,
+)
 from polefuse.cli.extras import require_extra
-from polefuse.cli.server_addresses import parse_address
+from polefuse.cli.server_addresses import parse_address, parse_shard
 from polefuse.config.files import parse_token, read_file
 from polefuse.config.site import format_url
 from polefuse.errors import InputError
@@ -56,18 +62,26 @@ def run_command(
             "be repeated. $POLEFUSE_GTFS_HEADER may hold a header, as NAME: VALUE.",
         ),
     ] = None,
+    shard: Annotated[
+        str,
+        typer.Option(
+            metavar="I/N", help="Drive only part I of N, such as 2/4. N processes drive all."
+        ),
+    ] = "1/1",
+    packed: PackedOption = False,
     site_directory: SiteOption = Path(),
     urls: UrlsOption = None,
     token_file: TokenFileOption = None,
 ) -> None:
     """Actuate controllers' detectors, request bus priority, and log the signals, over NTCIP."""
     with require_extra("ntcip"):
-        from polefuse.adapters.controller_file import load_controllers
+        from polefuse.adapters.controller_file import load_controllers, select_shard
         from polefuse.adapters.fleet import FleetOptions, drive_controllers
         from polefuse.adapters.priority.feeds import FeedSources
 
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%dT%H:%M:%S%z")
     controllers = load_controllers(controller_paths)
+    index, count = parse_shard(shard)
     feeds = None
     if feed_locations:
         if not any(settings.priority for settings in controllers):
@@ -84,6 +98,12 @@ def run_command(
         urls,
         token_file,
         lambda client: drive_controllers(
-            client, controllers, listen_address, primary_url, listen_token, options
+            client,
+            select_shard(controllers, index, count),
+            listen_address,
+            primary_url,
+            listen_token,
+            options,
         ),
+        packed,
     )

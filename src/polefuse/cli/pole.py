@@ -16,6 +16,7 @@ from polefuse.errors import InputError
 from polefuse.pole.detections import DetectionEncoder
 from polefuse.pole.encoder import Encoder
 from polefuse.pole.runner import load_pole_bundle, run_pole
+from polefuse.pole.upload_builder import compile_pole_kernels
 
 
 def load_encoder(reference: str) -> Encoder:
@@ -69,6 +70,16 @@ def _run_on_cameras(path: Path, camera_path: Path, bundle: str | None) -> None:
     raise typer.Exit(1)
 
 
+def _prepare_agent(path: Path, camera_path: Path | None, bundle: str | None) -> None:
+    pole_file = load_pole_file(path)
+    compile_pole_kernels(model := load_pole_bundle(path, pole_file, bundle))
+    if camera_path is not None:
+        with require_camera_extra():
+            from polefuse.camera.pipeline import CameraPipeline
+
+        CameraPipeline(camera_path, DetectionEncoder(model, pole_file.pole))
+
+
 def run_command(
     pole_file: Annotated[Path, typer.Argument(help="The pole's key file, from `polefuse init`.")],
     encoder: Annotated[
@@ -97,10 +108,19 @@ def run_command(
     bundle: Annotated[
         str | None, typer.Option(help="A bundle name or directory, instead of the key file's.")
     ] = None,
+    prepare: Annotated[
+        bool,
+        typer.Option(
+            "--prepare", help="Only check the files and compile the kernels, for an upgrade."
+        ),
+    ] = False,
 ) -> None:
     """Run the agent of one pole until SIGINT or SIGTERM."""
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("polefuse").setLevel(logging.INFO)
+    if prepare:
+        _prepare_agent(pole_file, camera, bundle)
+        return
     if detections + (encoder is not None) + (camera is not None) != 1:
         raise InputError("expected exactly one of --camera, --detections and --encoder")
     load_pole_file(pole_file)  # reports a bad path before an encoder loads its weights

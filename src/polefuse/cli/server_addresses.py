@@ -5,9 +5,19 @@ from typing import Annotated, Final
 
 import typer
 
+from polefuse.config.shards import MAX_SECTORS_PER_SHARD
 from polefuse.config.site import DEFAULT_PORT, MAX_PORT, ZoneLink, is_loopback_host
 from polefuse.errors import InputError
 
+ShardSizeOption = Annotated[
+    int | None,
+    typer.Option(
+        min=1,
+        max=MAX_SECTORS_PER_SHARD,
+        help="How many new sectors share replicas. More take less CPU time, and add latency.",
+        show_default="by the site's size",
+    ),
+]
 ServersOption = Annotated[
     str, typer.Option(metavar="HOST[:PORT],...", help="Three or more servers.")
 ]
@@ -59,3 +69,11 @@ def parse_zone_links(round_trips: str, zones: list[str]) -> list[ZoneLink]:
             )
         links.append(ZoneLink((match[1], match[2]), float(match[3])))
     return links
+
+
+def parse_shard(text: str) -> tuple[int, int]:
+    """Return the remainder and the modulus that --shard I/N selects."""
+    match = re.fullmatch(r"([0-9]{1,9})/([1-9][0-9]{0,8})", text)
+    if not match or int(match[1]) > int(match[2]):
+        raise InputError(f"--shard: expected I/N with I from 1 to N, such as 2/4, got {text!r}")
+    return int(match[1]) % int(match[2]), int(match[2])

@@ -30,7 +30,7 @@ from polefuse.cli.admin_options import (
 from polefuse.cli.server_addresses import parse_address
 from polefuse.config import site_edits
 from polefuse.config.revisions import compute_checksum
-from polefuse.config.site import DEFAULT_PORT, Sector, Site
+from polefuse.config.site import DEFAULT_PORT, DEFAULT_RANGE_M, MAX_RANGE_M, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 
@@ -45,7 +45,11 @@ DestroyedOption = Annotated[
 ]
 SectorsOption = Annotated[
     list[str] | None,
-    typer.Option("--sector", help="Name or ID of a sector. May be repeated.", show_default="all"),
+    typer.Option(
+        "--sector",
+        help="Name or ID of a sector, which selects its shard. May be repeated.",
+        show_default="all",
+    ),
 ]
 _ROOT_KEY_REMINDER = (
     "The removed server still holds the root key, from which all pole keys derive. Run `polefuse "
@@ -54,7 +58,8 @@ _ROOT_KEY_REMINDER = (
 
 
 def _select_sectors(site: Site, names_or_ids: list[str] | None) -> tuple[Sector, ...]:
-    return tuple(map(site.get_sector, names_or_ids)) if names_or_ids else site.sectors
+    """Return the shards of the named sectors, since a shard has one model."""
+    return tuple(dict.fromkeys(map(site.get_sector, names_or_ids or ()))) or site.sectors
 
 
 @command.command("bootstrap")
@@ -156,7 +161,9 @@ def set_bundle(
         require_no_local_edits(connection)
         chosen = _select_sectors(connection.site, sectors)
         typer.echo(roll_out_bundle(connection, pack_bundle(bundle), chosen, force))
-        report_progress(f"Copy this file to the poles of {len(chosen)} sector(s).")
+        names = [item.name for shard in chosen for item in shard.radio_sectors]
+        suffix = f": {', '.join(names)}" if sectors else ""
+        report_progress(f"Copy this file to the poles of {len(names)} sector(s){suffix}.")
 
 
 @command.command()
@@ -175,6 +182,22 @@ def set_budget(
 ) -> None:
     """Change a sector's uplink budget, from a frame that its replicas agree on."""
     apply_edit(site, lambda current: site_edits.set_budget(current, sector, mbit_s))
+
+
+@command.command()
+def set_range(
+    range_m: Annotated[
+        float,
+        typer.Argument(min=DEFAULT_RANGE_M, max=MAX_RANGE_M, help="Metres from the centre."),
+    ],
+    intersections: Annotated[
+        list[str] | None,
+        typer.Option("--intersection", help="Name or ID. May be repeated.", show_default="all"),
+    ] = None,
+    site: SiteOption = Path(),
+) -> None:
+    """Change how far from a centre vehicles and cyclists are published."""
+    apply_edit(site, lambda current: site_edits.set_range(current, range_m, intersections or ()))
 
 
 @command.command()

@@ -15,7 +15,9 @@ from polefuse.cli.admin_options import (
     connect_site,
     report_progress,
 )
+from polefuse.cli.server_addresses import ShardSizeOption
 from polefuse.config import pole_edits, site_edits
+from polefuse.config.shards import group_sectors
 from polefuse.config.site import MAX_POLE_LATENCY_MS, Pole, Site
 from polefuse.errors import InputError
 from polefuse.sector.status import LatencyCorrection, PoseCorrection
@@ -27,6 +29,7 @@ command = typer.Typer()
 def add_intersections(
     poles: Annotated[Path, typer.Argument(help="CSV of the new poles, as for `polefuse init`.")],
     budget_mbit_s: Annotated[float, typer.Option(help="Uplink budget of each new sector.")] = 20.0,
+    sectors_per_shard: ShardSizeOption = None,
     site: SiteOption = Path(),
 ) -> None:
     """Add intersections to existing or new sectors, and write their poles' key files."""
@@ -34,9 +37,9 @@ def add_intersections(
     from polefuse.config.pole_table import add_pole_table
 
     def add_rows(current: Site) -> Site:
-        return site_edits.set_sectors(
-            current, add_pole_table(current.sectors, poles, budget_mbit_s)
-        )
+        sectors = add_pole_table(current.radio_sectors, poles, budget_mbit_s)
+        shards = group_sectors(sectors, current.nodes, sectors_per_shard, current.zone_links)
+        return site_edits.set_sectors(current, shards)
 
     apply_edit(site, add_rows)
 

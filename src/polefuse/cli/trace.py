@@ -99,7 +99,7 @@ def run_command(
 ) -> None:
     """Explain FRAME, or list the last hour's slow, taken-over and abstaining frames.
 
-    A trace covers the whole sector of INTERSECTION. Times are in milliseconds.
+    A trace covers the whole shard of INTERSECTION. Times are in milliseconds.
     """
     frames = [] if frame is None else [parse_frame(frame)]
 
@@ -108,7 +108,8 @@ def run_command(
         sectors = [
             sector
             for sector in (await client.get_topology()).sectors
-            if key in (None, *(item.id for item in sector.intersections))
+            if (key is None and sector.id == sector.shard_id)
+            or any(item.id == key for item in sector.intersections)
         ]
         if not sectors and intersection is not None:
             raise InputError(f"unknown intersection {intersection}")

@@ -191,10 +191,11 @@ class Connection:
             f"{failures[-1]}"
         )
 
-    async def find_route(self, intersection: int) -> SectorRoute:
-        """Return the sector of intersection, and the replicas that now serve it."""
+    async def find_route(self, intersection: int, first_urls: Sequence[str] = ()) -> SectorRoute:
+        """Return the sector of intersection and its replicas. Ask first_urls before known_urls."""
         async with self._route_slots:
-            body = await self.fetch_hedged(self.known_urls, f"/v1/intersections/{intersection}")
+            urls = [*dict.fromkeys([*first_urls, *self.known_urls])]
+            body = await self.fetch_hedged(urls, f"/v1/intersections/{intersection}")
         route = msgspec.json.decode(body, type=SectorRoute)
         self.prefer_urls([replica.url for replica in route.replicas])
         return route

@@ -3,17 +3,21 @@
 import msgspec
 
 from polefuse.client.connection import Connection, RequestError, ServiceUnavailableError
+from polefuse.config.topology import SectorTopology
 from polefuse.maps.documents import IntersectionDocument
 from polefuse.maps.geometry import IntersectionMap, build_intersection_map
 
 
-async def fetch_site_map(connection: Connection) -> bytes:
-    """Return the GeoJSON of all intersections that the token may read."""
+async def fetch_site_map(connection: Connection, shard: SectorTopology | None = None) -> bytes:
+    """Return the GeoJSON of all intersections that the token may read, or of those in shard."""
+    urls, path = list(connection.known_urls), "/v1/map"
+    if shard:
+        urls, path = [item.url for item in shard.replicas[::-1]], f"{path}?shard={shard.shard_id}"
     # A large site's map is too large to request from several nodes at once.
     errors: list[Exception] = []
-    for url in list(connection.known_urls):
+    for url in urls:
         try:
-            return await connection.fetch_hedged([url], "/v1/map")
+            return await connection.fetch_hedged([url], path)
         except (RequestError, ServiceUnavailableError) as error:
             errors.append(error)
     raise max(errors, key=lambda error: isinstance(error, RequestError))

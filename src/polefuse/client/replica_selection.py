@@ -3,6 +3,9 @@
 Every decision has the votes of two replicas, and both publish it. After any single fault the two
 healthy replicas decide, so any two streams include one that is on time. The third replica is a
 spare: it restores that redundancy while one of the first two is unhealthy.
+
+A replica that lacks CPU time needs it for its votes. It is the spare, and is followed only while
+neither of the others is healthy: see journal/slow-survivor.md.
 """
 
 import math
@@ -17,6 +20,8 @@ Replica = TypeVar("Replica", bound=Hashable)
 _REQUIRED_STREAM_COUNT: Final = 2
 # Longer than the 350 ms that can separate two on-time outcomes.
 SELECTION_INTERVAL_S: Final = 0.5
+# How long a route is used. Neither a new order nor the replacement of a dead replica ends a stream.
+ROUTE_LIFETIME_RANGE_S: Final = (5.0, 10.0)
 # Spreads the TLS handshakes that a node's failure causes, and keeps them out of the takeover.
 _SPARE_DELAY_RANGE_S: Final = (0.25, 2.0)
 _SPARE_HOLD_S: Final = 5.0
@@ -129,6 +134,7 @@ class ReplicaSelector(Generic[Replica]):
         now_s: float,
         is_congested: bool = False,
         is_late: bool = False,
+        slow_replica: Replica | None = None,
     ) -> Sequence[Replica]:
         """Return those of replicas, which are in priority order, to follow from now on.
 
@@ -136,8 +142,12 @@ class ReplicaSelector(Generic[Replica]):
         SELECTION_INTERVAL_S. A replica is healthy if it has advanced since the previous call and
         is at most one frame behind the others. With is_congested, the subscriber's own link causes
         the delays, which the spare would increase, so only a silent replica is unhealthy. With
-        is_late, the newest outcome missed its deadline by the subscriber's wall clock.
+        is_late, the newest outcome missed its deadline by the subscriber's wall clock. slow_replica
+        is the one that the route names as lacking CPU time.
         """
+        has_slow_spare = slow_replica in {*replicas} and len(replicas) > _REQUIRED_STREAM_COUNT
+        if has_slow_spare:
+            replicas = sorted(replicas, key=lambda replica: replica == slow_replica)
         frames = {replica: newest_frames.get(replica, -1) for replica in replicas}
         previous_frames, self._previous_frames = self._previous_frames, frames
         for replica, frame in frames.items():
@@ -158,7 +168,10 @@ class ReplicaSelector(Generic[Replica]):
         # A spare that is timely or ahead of both others shows that their paths cause the delays.
         if is_spare_timely or (healthy and healthy.isdisjoint(preferred)):
             is_congested = False
-        if is_congested and now_s < advance_s + _CONGESTED_SILENCE_TIMEOUT_S:
+        is_congested &= now_s < advance_s + _CONGESTED_SILENCE_TIMEOUT_S
+        # A slow replica that was preferred stays until its successor has been opened.
+        is_replaced = has_slow_spare and set(self._selected).issuperset(preferred)
+        if is_congested or (is_replaced and healthy.intersection(preferred)):
             self._spare_start_s, self._spare_end_s = math.inf, -math.inf
         elif healthy.issuperset(preferred):
             self._spare_start_s = math.inf

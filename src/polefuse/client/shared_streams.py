@@ -11,6 +11,7 @@ from typing import Final
 from polefuse.client.connection import READ_TIMEOUT_S, Connection, ServiceUnavailableError
 from polefuse.client.event_stream import StreamFormat
 from polefuse.client.replica_selection import BacklogDetector
+from polefuse.config.topology import SectorRoute
 from polefuse.constants import DEADLINE_NS, SECOND_NS
 
 Receiver = Callable[[int, bytes], None]  # takes a frame and a copy of its outcome
@@ -53,6 +54,7 @@ class SharedStreams:
         self._streams = defaultdict[str, list[_Stream]](list)  # by base URL, oldest first
         self._follower_counts = Counter[str]()  # by base URL
         self.replica_urls: list[str] = []  # in priority order
+        self.slow_url: str | None = None  # of the replica that lacks CPU time
         self.route_expiry_s = math.inf  # the monotonic time at which a subscription renews them
         self.newest_frames: dict[str, int] = {}  # by base URL
         # With independent delays, the shortest would open the spare for all subscriptions.
@@ -65,6 +67,10 @@ class SharedStreams:
         """Whether several streams had a backlog recently, which one replica cannot cause."""
         start_s = time.monotonic() - _CONGESTION_HOLD_S
         return sum(time_s > start_s for time_s in self._backlog_times_s.values()) > 1
+
+    def set_route(self, route: SectorRoute) -> None:
+        """Adopt the replicas of route."""
+        self.replica_urls, self.slow_url = [item.url for item in route.replicas], route.slow_url
 
     def add_receiver(self, intersection: int, receiver: Receiver) -> None:
         """Pass every copy for intersection to receiver."""

@@ -17,7 +17,11 @@ from polefuse.client.connection import (
     ServiceUnavailableError,
 )
 from polefuse.client.event_stream import StreamFormat
-from polefuse.client.replica_selection import SELECTION_INTERVAL_S, ReplicaSelector
+from polefuse.client.replica_selection import (
+    ROUTE_LIFETIME_RANGE_S,
+    SELECTION_INTERVAL_S,
+    ReplicaSelector,
+)
 from polefuse.client.shared_streams import MissingIntersectionError, SharedStreams
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_S, SECOND_NS
 from polefuse.results.schema import Result
@@ -26,8 +30,6 @@ _DEADLINE_S: Final = DEADLINE_NS / SECOND_NS
 # Two consecutive on-time outcomes are never further apart.
 _SILENCE_TIMEOUT_S: Final = FRAME_PERIOD_S + _DEADLINE_S
 _RECONNECT_INTERVAL_S: Final = 0.5
-# How long a route is used. Neither a new order nor the replacement of a dead replica ends a stream.
-_ROUTE_LIFETIME_RANGE_S: Final = (5.0, 10.0)
 # A consumer that is further behind skips to newer frames.
 _MAX_PENDING_COUNT: Final = 5
 # A removed intersection's own stream answers 410, and a sector stream can answer 404.
@@ -35,7 +37,7 @@ _REMOVAL_STATUSES: Final = (HTTPStatus.GONE, HTTPStatus.NOT_FOUND)
 
 
 def _choose_route_expiry_s() -> float:
-    return time.monotonic() + random.uniform(*_ROUTE_LIFETIME_RANGE_S)
+    return time.monotonic() + random.uniform(*ROUTE_LIFETIME_RANGE_S)
 
 
 class Gap(msgspec.Struct, frozen=True):
@@ -151,7 +153,12 @@ class Subscription:
         """Open and close streams. That of a replica which left the route stays until it ends."""
         urls = streams.replica_urls
         selected = self._selector.select_replicas(
-            urls, streams.newest_frames, time.monotonic(), streams.is_congested, self._is_late
+            urls,
+            streams.newest_frames,
+            time.monotonic(),
+            streams.is_congested,
+            self._is_late,
+            streams.slow_url,
         )
         for url in urls:
             if url in selected and url not in self._streams:
@@ -178,9 +185,11 @@ class Subscription:
             self._is_removed, self._last_error = True, str(error)
             await self._switch_streams(None)
             return
-        await self._switch_streams(streams := self._get_shared_streams(route.sector, self._format))
+        await self._switch_streams(
+            streams := self._get_shared_streams(route.shard_id, self._format)
+        )
         self._streams = {url: stream for url, stream in self._streams.items() if not stream.done()}
-        streams.replica_urls = [replica.url for replica in route.replicas]
+        streams.set_route(route)
         streams.route_expiry_s = _choose_route_expiry_s()
 
     def _start_route_renewal(self, streams: SharedStreams) -> None:
@@ -188,9 +197,11 @@ class Subscription:
 
         async def renew_route() -> None:
             with contextlib.suppress(RequestError, *TRANSIENT_ERRORS):
-                route = await self._connection.find_route(self._intersection)
-                if self._get_shared_streams(route.sector, self._format) is streams:
-                    streams.replica_urls = [replica.url for replica in route.replicas]
+                # Only the replicas know which of them lacks CPU time.
+                urls = sorted(streams.replica_urls, key=lambda url: url == streams.slow_url)
+                route = await self._connection.find_route(self._intersection, urls)
+                if self._get_shared_streams(route.shard_id, self._format) is streams:
+                    streams.set_route(route)
 
         if time.monotonic() >= streams.route_expiry_s:
             streams.route_expiry_s = _choose_route_expiry_s()
@@ -215,7 +226,7 @@ class Subscription:
 
         The failure of one node causes few route requests, since they would load the survivors.
         """
-        lifetime_s = random.uniform(*_ROUTE_LIFETIME_RANGE_S)
+        lifetime_s = random.uniform(*ROUTE_LIFETIME_RANGE_S)
         expiry_s = time.monotonic() + lifetime_s
         while time.monotonic() < expiry_s:
             opened = asyncio.Event()

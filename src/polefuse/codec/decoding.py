@@ -11,6 +11,7 @@ from polefuse.codec.head import (
     BEARING_FIELD,
     FIELD_COUNT,
     RANGE_FIELD,
+    SPEED_FIELD,
     TokenFields,
     allocate_measurements,
     build_measurements,
@@ -18,7 +19,7 @@ from polefuse.codec.head import (
     read_fields,
 )
 from polefuse.codec.measurements import Measurements
-from polefuse.codec.readout import convert_float16_bits
+from polefuse.codec.readout import SPEED_SCORE, convert_float16_bits
 from polefuse.codec.tables import CodecTables, TablesReference, split_raw_tokens
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import prefetch_rows
@@ -31,12 +32,23 @@ _CHUNK_VALUE_COUNT: Final = 4096
 
 @internal_kernel
 def _add_dense_variances(
-    tables: CodecTables, rate_indices: NDArray[np.int64], fields: TokenFields
+    tables: CodecTables,
+    rate_indices: NDArray[np.int64],
+    component_variances: NDArray[np.float32],
+    fields: TokenFields,
 ) -> None:
-    added = fields.quantization_variances
+    added, readout = fields.quantization_variances, tables.component_readout
     for row in range(len(rate_indices)):
         for field in range(FIELD_COUNT):
             added[row, field] = tables.field_variances[rate_indices[row], field]
+        if not len(readout.hidden.bias):
+            # A fast object's components lie in wider cells, so its speed has ten times the error
+            # variance of a standing one. A hidden layer leaves only the mean over all tokens.
+            total = np.float32(0)
+            for column in range(component_variances.shape[1]):
+                weight = readout.linear.weights[SPEED_SCORE, column]
+                total += weight * weight * component_variances[row, column]
+            added[row, SPEED_FIELD] = total
         if tables.head.is_measured[fields.groups[row], RANGE_FIELD]:
             # The position error of a dense code is isotropic.
             squared_range = max(fields.values[row, RANGE_FIELD] ** 2, _MIN_SQUARED_RANGE_M2)
@@ -79,7 +91,7 @@ def decode_payload(
         )
         if len(tables.transform.bias):
             fields = read_fields(head, tables.component_readout, values)
-            _add_dense_variances(tables, rate_indices, fields)
+            _add_dense_variances(tables, rate_indices, variances, fields)
         else:
             for row, mode in enumerate(groups):
                 groups[row] = tables.group_by_mode[mode]

@@ -18,7 +18,8 @@ from polefuse.config.revisions import (
     seal_revision,
 )
 from polefuse.config.revocations import Revocations
-from polefuse.config.site import Record, Sector, Site, validate_new_host, validate_site
+from polefuse.config.site import Record, Sector, Site
+from polefuse.config.site_validation import validate_new_host, validate_site
 from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
 
@@ -160,8 +161,8 @@ def validate_change(current: Site, target: Site) -> None:
         if getattr(current, key) != getattr(target, key):
             raise InputError(f"{key} cannot change while the site is running")
     _validate_node_changes(current, target)
-    target_sectors = {sector.id: sector for sector in target.sectors}
-    for sector in current.sectors:
+    target_sectors = {sector.id: sector for sector in target.radio_sectors}
+    for sector in current.radio_sectors:
         if sector.id not in target_sectors:
             raise InputError(f"sector {sector.id} cannot be removed while the site is running")
         _validate_sector_change(sector, target_sectors[sector.id])
@@ -213,7 +214,7 @@ def _validate_node_changes(current: Site, target: Site) -> None:
 
 
 def _validate_sector_change(current: Sector, target: Sector) -> None:
-    for key in ("phase_ms", "hello_period"):
+    for key in ("shard", "phase_ms", "hello_period"):
         if getattr(current, key) != getattr(target, key):
             raise InputError(f"sector {current.id}: {key} cannot change")
     for key in ("used_intersection_ids", "used_pole_ids"):

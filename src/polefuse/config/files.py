@@ -36,8 +36,10 @@ def decode_toml(text: str, document_type: type[Value]) -> Value:
     try:
         # Unlike tomllib, tomli is compiled, and limits the parts of a dotted key.
         return msgspec.convert(tomli.loads(text), document_type)
+    except tomli.TOMLDecodeError as error:
+        raise InputError(f"not valid TOML: {error}") from None
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
-        raise InputError(str(error)) from None
+        raise InputError(f"{error}{'' if text.strip() else '; the file is empty'}") from None
 
 
 def read_file(path: Path, parse: Callable[[str], Value], open_hint: str = "") -> Value:
@@ -46,6 +48,10 @@ def read_file(path: Path, parse: Callable[[str], Value], open_hint: str = "") ->
         return parse(path.read_text(encoding="utf-8-sig"))
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}{open_hint}") from None
+    except UnicodeDecodeError as error:
+        raise InputError(
+            f"{path}: byte {error.start} is not valid UTF-8; expected a text file in that encoding"
+        ) from None
     except (ValueError, msgspec.DecodeError) as error:
         raise InputError(f"{path}: {error}") from None
 

@@ -5,8 +5,8 @@ from typing import Final
 
 import numpy as np
 
-from polefuse.config.layout import SectorLayout
-from polefuse.config.site import Intersection, Pole, Sector
+from polefuse.config.layout import IntersectionRange, SectorLayout
+from polefuse.config.site import DEFAULT_RANGE_M, Intersection, Pole, Sector
 from polefuse.errors import InputError
 
 _EQUATORIAL_RADIUS_M: Final = 6_378_137.0
@@ -62,9 +62,10 @@ def validate_distances(intersection: Intersection, sector_origin: Intersection) 
             )
 
 
-def build_layout(sector: Sector) -> SectorLayout:
-    """Return the layout of sector, with its first intersection as the origin."""
-    origin = sector.intersections[0]
+def build_layout(sector: Sector, origin: Intersection | None = None) -> SectorLayout:
+    """Return the layout of sector. The default origin is its first intersection."""
+    origin = origin or sector.intersections[0]
+    parts = [item for item in sector.radio_sectors if sector.joined_sectors and item.intersections]
     project = LocalProjection(origin.latitude, origin.longitude).project_position
     intersections, poles = sector.intersections, sector.poles
     return SectorLayout(
@@ -81,6 +82,12 @@ def build_layout(sector: Sector) -> SectorLayout:
         pole_xy_m=np.array([project(pole.latitude, pole.longitude) for pole in poles]),
         pole_heading_rad=np.radians([math.remainder(90 - pole.heading_deg, 360) for pole in poles]),
         pole_latency_s=np.array([pole.latency_ms / 1000 for pole in poles]),
+        parts=tuple(build_layout(item, origin) for item in parts),
+        ranges=tuple(
+            IntersectionRange(row, item.range_m, item.approaches_m)
+            for row, item in enumerate(intersections)
+            if item.range_m and item.range_m > DEFAULT_RANGE_M
+        ),
     )
 
 

@@ -1,11 +1,20 @@
 """The geometry and frame schedule of one sector."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import FRAME_PERIOD_NS
+
+
+class IntersectionRange(NamedTuple):
+    """A range beyond the default. Without approaches_m, its whole circle is published."""
+
+    row: int
+    range_m: float
+    approaches_m: tuple[tuple[tuple[int, int], ...], ...] = ()  # anticlockwise, from the centre
 
 
 @dataclass(frozen=True, eq=False)
@@ -26,6 +35,14 @@ class SectorLayout:
     pole_xy_m: NDArray[np.float64]  # [pole, 2], sector coordinates
     pole_heading_rad: NDArray[np.float64]  # [pole], anticlockwise from east
     pole_latency_s: NDArray[np.float64] | float = 0.0  # [pole], that it does not report
+    ranges: tuple[IntersectionRange, ...] = ()  # by ascending row
+    # In a shard of several radio sectors, those with poles, in the order of their rows.
+    parts: tuple["SectorLayout", ...] = ()
+
+    @property
+    def radio_layouts(self) -> tuple["SectorLayout", ...]:
+        """The layout of each radio sector that has poles, in the coordinates of this one."""
+        return self.parts or (self,)
 
     @property
     def intersection_count(self) -> int:

@@ -16,8 +16,8 @@ from polefuse.config.site import (
     Replica,
     Sector,
     ZoneLink,
-    validate_zones,
 )
+from polefuse.config.site_validation import validate_zones
 from polefuse.config.worker_loads import STANDBY_COST, WorkerLoads
 from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
@@ -89,7 +89,7 @@ def place_sectors(
         return min(placements, key=lambda placement: placement.peaks)
 
     (fusion_load, *_), groups = search_groups((), math.inf)
-    if links:
+    if _have_unequal_distances(links, len(zones)):
         # Near pairs concentrate the primaries, so they must leave room for the loss of any zone.
         max_fusion_load = max(fusion_load, _WORKER_FUSION_CAPACITY)
         near = search_groups(links, max_fusion_load)
@@ -106,9 +106,20 @@ def place_sectors(
     )
 
 
+def _have_unequal_distances(links: Sequence[ZoneLink], zone_count: int) -> bool:
+    """Return whether some pairs of zones are nearer than others. A pair without a link is far."""
+    round_trips_ms = [link.round_trip_ms for link in links]
+    if 0 < len(links) < math.comb(zone_count, 2):
+        return True
+    return bool(links) and max(round_trips_ms) - min(round_trips_ms) > _ROUND_TRIP_TOLERANCE_MS
+
+
 def choose_hello_period(sector: Sector) -> int:
     """Return the hello_period of a new sector with the poles and the budget of sector."""
-    period = len(sector.poles) * HELLO_WIRE_BYTES / (_HELLO_SHARE * max(1, sector.budget_bytes))
+    period = max(
+        len(item.poles) * HELLO_WIRE_BYTES / (_HELLO_SHARE * max(1, item.budget_bytes))
+        for item in sector.radio_sectors
+    )
     return min(MAX_HELLO_PERIOD, HELLO_PERIOD_STEP * math.ceil(period / HELLO_PERIOD_STEP))
 
 
@@ -126,6 +137,7 @@ class _GroupSearch:
         standby_cost: float,
     ) -> None:
         self._sectors, self._nodes = sectors, nodes
+        self._sector_loads = {sector.id: compute_sector_load(sector) for sector in sectors}
         self._round_trips_ms = {frozenset(link.zones): link.round_trip_ms for link in links}
         self._rebalance, self._max_fusion_load = rebalance, max_fusion_load
         self._loads = WorkerLoads(list(nodes.values()), max_fusion_load, down_ids, standby_cost)
@@ -134,9 +146,9 @@ class _GroupSearch:
     def fill_groups(self, tolerance_share: float) -> _Placement:
         groups, loads = self._groups, self._loads
         for sector in self._sectors:
-            loads.add_group(compute_sector_load(sector), groups[sector.id])
+            loads.add_group(self._sector_loads[sector.id], groups[sector.id])
         for priority, sector in itertools.product(range(REPLICA_COUNT), self._sectors):
-            load, group = compute_sector_load(sector), groups[sector.id]
+            load, group = self._sector_loads[sector.id], groups[sector.id]
             if len(group) == priority:
                 replica = loads.choose_replica(group, tolerance_share * load)
                 loads.add_replica(load, group, replica)
@@ -161,7 +173,7 @@ class _GroupSearch:
         for _ in range(_MAX_IMPROVEMENT_PASSES):
             previous_groups = dict(groups)
             for sector in self._sectors:
-                load = compute_sector_load(sector)
+                load = self._sector_loads[sector.id]
                 self._loads.add_group(-load, groups[sector.id])
                 groups[sector.id] = self._choose_group(sector, load)
                 self._loads.add_group(load, groups[sector.id])
@@ -179,16 +191,14 @@ class _GroupSearch:
             for priority in (0, 1)
             if group[priority] not in fixed
         ]
-
-        def compute_cost(candidate: Sequence[Replica]) -> float:
-            move_count = len(set(candidate) - set(sector.replicas))
-            cost = loads.compute_group_cost(load, candidate) / load**2 + move_count * _MOVE_COST
-            if self._round_trips_ms and not self._starts_with_nearest_pair(candidate):
-                cost += max(_DISTANCE_COST, _MIN_DISTANCE_COST * self._max_fusion_load / load)
-            return round(cost, 6)
-
-        candidates = itertools.chain.from_iterable(map(itertools.permutations, (group, *variants)))
-        return [*min(dict.fromkeys(candidates), key=compute_cost)]
+        orders = itertools.chain.from_iterable(map(itertools.permutations, (group, *variants)))
+        candidates, replicas = [*dict.fromkeys(orders)], set(sector.replicas)
+        costs = loads.compute_group_costs(load, candidates) / load**2
+        costs += [_MOVE_COST * len(set(candidate) - replicas) for candidate in candidates]
+        if self._round_trips_ms:
+            cost = max(_DISTANCE_COST, _MIN_DISTANCE_COST * self._max_fusion_load / load)
+            costs += [cost * (not self._starts_with_nearest_pair(item)) for item in candidates]
+        return [*candidates[costs.round(6).argmin()]]
 
     def _starts_with_nearest_pair(self, group: Sequence[Replica]) -> bool:
         pairs = itertools.combinations((self._nodes[replica.node].zone for replica in group), 2)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection
 from polefuse.config.revisions import hash_content
-from polefuse.config.site import Intersection, Pole, Sector, Site
+from polefuse.config.site import Intersection, Pole, Sector, Site, merge_sectors
 from polefuse.errors import InputError
 
 
@@ -93,8 +93,8 @@ def assign_key_salts(current: Site, target: Site) -> Site:
 
 def record_removals(current: Site, target: Site) -> Site:
     """Return target, in which each sector lists the IDs that it has ever lost."""
-    previous, sectors = {sector.id: sector for sector in current.sectors}, []
-    for sector in target.sectors:
+    previous, sectors = {sector.id: sector for sector in current.radio_sectors}, []
+    for sector in target.radio_sectors:
         old = previous.get(sector.id, sector)
         lost_ids = {item.id for item in old.intersections} - {
             item.id for item in sector.intersections
@@ -107,4 +107,4 @@ def record_removals(current: Site, target: Site) -> Site:
                 removed_pole_ids=(*old.removed_pole_ids, *sorted(lost_pole_ids)),
             )
         )
-    return replace(target, sectors=tuple(sectors))
+    return replace(target, sectors=merge_sectors(sectors))

@@ -40,7 +40,7 @@ def list_replica_addresses(site: Site, sector: Sector) -> tuple[ReplicaAddress, 
     """Return the UDP addresses of sector's replicas, in priority order."""
     nodes = (site.get_node(replica.node) for replica in sector.replicas)
     return tuple(
-        ReplicaAddress(node.id, node.host, node.get_pole_port(sector.id)) for node in nodes
+        ReplicaAddress(node.id, node.host, node.get_pole_port(sector.shard_id)) for node in nodes
     )
 
 

@@ -20,7 +20,9 @@ Document = TypeVar("Document", Site, AccessList)
 _CHECKSUM_DIGITS: Final = 12
 _RESTORE_PREFIX: Final = "restore+"  # followed by the count of skipped revision numbers
 # A checksum covers these fields only if they are set, so those of version 0.3.0 stay valid.
-_OPTIONAL_FIELDS: Final = frozenset(("generation", "changed_at", "excluded_node_ids", "map_hashes"))
+_OPTIONAL_FIELDS: Final = frozenset(
+    ("generation", "changed_at", "excluded_node_ids", "map_hashes", "range_m")
+)
 
 
 def hash_content(content: bytes) -> str:

@@ -3,19 +3,19 @@
 import hashlib
 import ipaddress
 import textwrap
-from collections import Counter
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import replace
 
 from polefuse.constants import (
     FRAMES_PER_SECOND,
     MAX_POLES_PER_INTERSECTION,
     MILLISECOND_NS,
-    REPLICA_COUNT,
+    SCORED_RADIUS_M,
     compute_budget_bytes,
 )
 from polefuse.errors import InputError
@@ -27,6 +27,9 @@ _MAX_REVISION: Final = 2**53  # exact in JSON and in a Prometheus gauge
 MAX_NAME_LENGTH: Final = 200
 MAX_WORKER_COUNT: Final = 256
 MAX_POLES_PER_SECTOR: Final = 2048
+DEFAULT_RANGE_M: Final = SCORED_RADIUS_M
+MAX_RANGE_M: Final = 200
+MAX_APPROACH_VERTEX_COUNT: Final = 64  # of an intersection's approaches_m
 HELLO_PERIOD_STEP: Final = 5
 MAX_HELLO_PERIOD: Final = 50
 HELLO_WIRE_BYTES: Final = 65
@@ -43,15 +46,20 @@ NodeName = Annotated[str, Meta(pattern=r"^\w[\w.-]*\Z", max_length=64)]
 ZoneName = Annotated[str, Meta(pattern=r"^(\w[\w.-]*)?\Z", max_length=64)]
 Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]+\Z", max_length=253)]
 Port = Annotated[int, Meta(ge=1, le=MAX_PORT)]
+BudgetMbitS = Annotated[float, Meta(gt=0, le=10_000)]
 PhaseMs = Annotated[int, Meta(ge=0, lt=100)]
 HelloPeriod = Annotated[int, Meta(gt=0, le=MAX_HELLO_PERIOD, multiple_of=HELLO_PERIOD_STEP)]
 BundleHash = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
 MapHash = BundleHash
 Generation = Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")]
 Routing = Literal["pair", "spread", "owner"]
+RangeM = Annotated[float, Meta(ge=DEFAULT_RANGE_M, le=MAX_RANGE_M)]
+_Coordinate = Annotated[int, Meta(ge=-1000, le=1000)]
+Ring = Annotated[tuple[tuple[_Coordinate, _Coordinate], ...], Meta(min_length=3)]
 
 
-def _parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+def parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    """Return None if host is a name."""
     try:
         return ipaddress.ip_address(host)
     except ValueError:
@@ -60,7 +68,7 @@ def _parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Addres
 
 def is_loopback_host(host: str) -> bool:
     """Return whether traffic to host stays on this machine."""
-    address = _parse_ip_address(host)
+    address = parse_ip_address(host)
     return address.is_loopback if address else host == "localhost"
 
 
@@ -155,7 +163,7 @@ class Pole(Record, frozen=True, omit_defaults=True):
     latency_ms: Annotated[int, Meta(ge=0, le=MAX_POLE_LATENCY_MS)] = 0
 
 
-class Intersection(Record, frozen=True):
+class Intersection(Record, frozen=True, omit_defaults=True):
     """An intersection; its latitude and longitude are the origin of its results' coordinates."""
 
     id: Id
@@ -163,15 +171,34 @@ class Intersection(Record, frozen=True):
     latitude: Latitude
     longitude: Longitude
     poles: Annotated[tuple[Pole, ...], Meta(min_length=1, max_length=MAX_POLES_PER_INTERSECTION)]
+    range_m: RangeM | None = None  # None: that of the site
+    # The outlines of the map's approaches, if the range exceeds DEFAULT_RANGE_M. Each change
+    # derives them, so that a replica needs no map file; see polefuse.admin.approaches.
+    approaches_m: tuple[Ring, ...] = ()
+
+
+class JoinedSector(Record, frozen=True):
+    """A radio sector of a shard other than the first, which gives the shard its ID and name."""
+
+    id: Id
+    name: Name
+    budget_mbit_s: BudgetMbitS
+    used_intersection_ids: tuple[Id, ...]  # ascending, the removed ones included
+    removed_pole_ids: tuple[Id, ...]
 
 
 class Sector(Record, frozen=True):
-    """Intersections that share one uplink. replicas are in priority order."""
+    """A shard, or one of its radio sectors. replicas are in priority order.
+
+    A radio sector is the intersections that share one uplink. A shard is the unit of replication:
+    one or more radio sectors with one register, pipeline and outcome. Its intersections and removed
+    IDs are those of all of them, in order, but its budget is only that of the first.
+    """
 
     id: Id
     name: Name
     intersections: tuple[Intersection, ...] = ()  # empty once all have been removed
-    budget_mbit_s: Annotated[float, Meta(gt=0, le=10_000)] = 20.0
+    budget_mbit_s: BudgetMbitS = 20.0
     # Traffic per intersection relative to the site's average; placement balances by it.
     load_factor: Annotated[float, Meta(gt=0, le=1000)] = 1.0
     phase_ms: PhaseMs = 0
@@ -187,9 +214,42 @@ class Sector(Record, frozen=True):
     removed_pole_ids: tuple[Id, ...] = ()
     # Version 0.1.0 wrote this key. Its value is discarded.
     founders: tuple[int, ...] = ()
+    # UNSET is not encoded, so a shard of one keeps the checksums of version 0.3.0.
+    joined_sectors: tuple[JoinedSector, ...] | UnsetType = UNSET
+    shard: Id | UnsetType = UNSET  # set in a radio sector that has joined the shard with that ID
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "founders", ())
+
+    @property
+    def shard_id(self) -> int:
+        return self.id if self.shard is UNSET else self.shard
+
+    @property
+    def radio_sectors(self) -> tuple["Sector", ...]:
+        """One Sector per uplink, with the replicas, phase and model of this shard."""
+        if not (joined := self.joined_sectors):
+            return (self,)
+        indices = {key: i for i, item in enumerate(joined, 1) for key in item.used_intersection_ids}
+        joined_pole_ids = {key for item in joined for key in item.removed_pole_ids}
+        pole_ids = tuple(key for key in self.removed_pole_ids if key not in joined_pole_ids)
+        first = JoinedSector(self.id, self.name, self.budget_mbit_s, (), pole_ids)
+        return tuple(
+            replace(
+                self,
+                id=item.id,
+                name=item.name,
+                budget_mbit_s=item.budget_mbit_s,
+                intersections=tuple(x for x in self.intersections if indices.get(x.id, 0) == index),
+                removed_intersection_ids=tuple(
+                    key for key in self.removed_intersection_ids if indices.get(key, 0) == index
+                ),
+                removed_pole_ids=item.removed_pole_ids,
+                joined_sectors=UNSET,
+                shard=self.id if index else UNSET,
+            )
+            for index, item in enumerate((first, *joined))
+        )
 
     @property
     def node_ids(self) -> tuple[int, ...]:
@@ -199,6 +259,12 @@ class Sector(Record, frozen=True):
     @property
     def budget_bytes(self) -> int:
         return compute_budget_bytes(self.budget_mbit_s)
+
+    @property
+    def total_budget_bytes(self) -> int:
+        """The sum of budget_bytes over radio_sectors."""
+        budgets_mbit_s = (item.budget_mbit_s for item in self.joined_sectors or ())
+        return self.budget_bytes + sum(map(compute_budget_bytes, budgets_mbit_s))
 
     @property
     def phase_ns(self) -> int:
@@ -217,8 +283,43 @@ class Sector(Record, frozen=True):
         return [*(pole.id for pole in self.poles), *self.removed_pole_ids]
 
 
+def count_radio_sectors(shards: Iterable[Sector]) -> int:
+    """Return the number that messages give for the sectors of shards."""
+    return sum(1 + len(shard.joined_sectors or ()) for shard in shards)
+
+
+def merge_sectors(radio_sectors: Iterable[Sector]) -> tuple[Sector, ...]:
+    """Invert Sector.radio_sectors. Each shard has the shared settings of its first radio sector."""
+    shards: list[Sector] = []
+    indices: dict[int, int] = {}  # by shard ID
+    for sector in radio_sectors:
+        if sector.shard_id == sector.id:
+            indices[sector.id] = len(shards)
+            shards.append(replace(sector, shard=UNSET))
+            continue
+        if (index := indices.get(sector.shard_id)) is None:
+            raise InputError(
+                f"sector {sector.id}: shard = {sector.shard} must be the ID of an earlier sector "
+                "that has no shard key"
+            )
+        shard, used_ids = shards[index], tuple(sorted(sector.used_intersection_ids))
+        joined = JoinedSector(
+            sector.id, sector.name, sector.budget_mbit_s, used_ids, sector.removed_pole_ids
+        )
+        shards[index] = replace(
+            shard,
+            intersections=shard.intersections + sector.intersections,
+            removed_intersection_ids=(
+                shard.removed_intersection_ids + sector.removed_intersection_ids
+            ),
+            removed_pole_ids=shard.removed_pole_ids + sector.removed_pole_ids,
+            joined_sectors=(*(shard.joined_sectors or ()), joined),
+        )
+    return tuple(shards)
+
+
 class Site(Record, frozen=True):
-    """A whole deployment. Of two copies, nodes use the higher decided revision."""
+    """A whole deployment, whose sectors are shards. Nodes use the higher decided revision."""
 
     name: Name
     created_at: Annotated[datetime, Meta(tz=True)]
@@ -242,6 +343,8 @@ class Site(Record, frozen=True):
     generation: Generation = ""
     # Pairs of a sector ID and the hash of that sector's map; see polefuse.maps.documents.
     map_hashes: tuple[tuple[Id, MapHash], ...] = ()
+    # How far from a centre vehicles and cyclists are published. None: DEFAULT_RANGE_M.
+    range_m: RangeM | None = None
 
     @property
     def first_frame(self) -> int:
@@ -256,6 +359,10 @@ class Site(Record, frozen=True):
     def trusted_nodes(self) -> list[Node]:
         """The nodes without the destroyed ones, which stay listed until their replicas retire."""
         return [node for node in self.nodes if node.id not in self.destroyed_node_ids]
+
+    @property
+    def radio_sectors(self) -> list[Sector]:
+        return [item for sector in self.sectors for item in sector.radio_sectors]
 
     @property
     def key_salts(self) -> dict[int, str]:
@@ -278,12 +385,18 @@ class Site(Record, frozen=True):
         raise InputError(f"unknown node {name_or_id!r}; the site has {names}")
 
     def get_sector(self, name_or_id: str | int) -> Sector:
+        """Return the shard of get_radio_sector(name_or_id)."""
+        shard_id = self.get_radio_sector(name_or_id).shard_id
+        return next(sector for sector in self.sectors if sector.id == shard_id)
+
+    def get_radio_sector(self, name_or_id: str | int) -> Sector:
         """Return the one sector with that name or, if there is none, with that ID or "id:N"."""
-        matches = [sector for sector in self.sectors if sector.name == name_or_id] or [
-            item for item in self.sectors if str(name_or_id) in (str(item.id), f"id:{item.id}")
+        sectors = self.radio_sectors
+        matches = [sector for sector in sectors if sector.name == name_or_id] or [
+            item for item in sectors if str(name_or_id) in (str(item.id), f"id:{item.id}")
         ]
         if not matches:
-            names = textwrap.shorten(", ".join(sector.name for sector in self.sectors), 200)
+            names = textwrap.shorten(", ".join(sector.name for sector in sectors), 200)
             raise InputError(f"unknown sector {name_or_id!r}; the site has {names}")
         return find_by_name_or_id("sector", matches, str(name_or_id))
 
@@ -295,6 +408,18 @@ class Site(Record, frozen=True):
     def get_intersection(self, name_or_id: str) -> Intersection:
         """Return the one intersection that has that name or that ID, as get_pole does."""
         return find_by_name_or_id("intersection", self.iterate_intersections(), name_or_id)
+
+    def get_range_m(self, intersection: Intersection) -> float:
+        """Return the range that applies to intersection."""
+        return intersection.range_m or self.range_m or DEFAULT_RANGE_M
+
+    def resolve_ranges(self, sector: Sector) -> Sector:
+        """Return sector with the site's range_m in the intersections that have none."""
+        if self.range_m is None:
+            return sector
+        replace = msgspec.structs.replace
+        items = (replace(item, range_m=self.get_range_m(item)) for item in sector.intersections)
+        return replace(sector, intersections=tuple(items))
 
     def get_replica_urls(self, sector: Sector) -> list[str]:
         """Return the API base URLs of sector's replicas, in priority order."""
@@ -320,131 +445,3 @@ def find_by_name_or_id(kind: str, items: Iterable[_Named], name_or_id: str) -> _
             f"such as id:{matches[0].id}"
         )
     return matches[0]
-
-
-def validate_site(site: Site) -> None:
-    """Raise InputError if site has an out-of-range value, a duplicate or a dangling reference."""
-    try:
-        # Constructors do not check the Meta constraints; decoding does.
-        msgspec.msgpack.decode(msgspec.msgpack.encode(site), type=Site)
-    except (msgspec.ValidationError, OverflowError) as error:
-        raise InputError(str(error)) from None
-    _require_unique("node id", [*(node.id for node in site.nodes), *site.removed_node_ids])
-    _require_unique("node name", (node.name for node in site.nodes))
-    _require_unique("sector id", (sector.id for sector in site.sectors))
-    _require_unique(
-        "intersection id", (key for sector in site.sectors for key in sector.used_intersection_ids)
-    )
-    _require_unique("pole id", (key for sector in site.sectors for key in sector.used_pole_ids))
-    _require_unique("map_hashes: sector", (sector for sector, _ in site.map_hashes))
-    if unknown_ids := dict(site.map_hashes).keys() - {sector.id for sector in site.sectors}:
-        raise InputError(f"map_hashes names unknown sector {min(unknown_ids)}")
-    for node in site.nodes:
-        _validate_host(node)
-    validate_zones(site.nodes)
-    nodes = {node.id: node for node in site.nodes}
-    for sector in site.sectors:
-        if destroyed := {item.node for item in sector.replicas} & set(site.destroyed_node_ids):
-            raise InputError(f"sector {sector.id}: replicas names destroyed node {min(destroyed)}")
-        _validate_replicas(sector, nodes)
-        _validate_poles(sector)
-    if not any(sector.intersections for sector in site.sectors):
-        raise InputError("the site must keep an intersection")
-    _validate_ports(site, nodes)
-
-
-def _require_unique(description: str, values: Iterable[Hashable]) -> None:
-    for value, count in Counter(values).items():
-        if count > 1:
-            raise InputError(f"{description} {value!r} is used {count} times")
-
-
-def validate_zones(nodes: Sequence[Node]) -> None:
-    """Raise InputError if only some of the nodes in service have a zone."""
-    unzoned = [node for node in nodes if not (node.zone or node.drained)]
-    if unzoned and any(node.zone for node in nodes):
-        raise InputError(f"node {unzoned[0].name} has no zone; give every node a zone, or none")
-
-
-def _validate_host(node: Node) -> None:
-    address = _parse_ip_address(node.host)
-    if address.is_unspecified if address else ":" in node.host:
-        raise InputError(
-            f"node {node.name}: host = {node.host!r} must be the name or IP address at which "
-            "others reach it, without a port"
-        )
-
-
-def validate_new_host(node: Node) -> None:
-    """Raise InputError if no resolver accepts node's host. A stored site may hold such a host."""
-    validate_host(node.host, f"node {node.name}: host")
-
-
-def validate_host(host: str, key: str) -> None:
-    """Raise InputError if no resolver accepts host, which is the value of key."""
-    try:
-        last_label = host.encode("idna").rstrip(b".").rpartition(b".")[2]
-    except UnicodeError:
-        last_label = b""
-    if not _parse_ip_address(host) and (not last_label or last_label.isdigit()):
-        raise InputError(
-            f"{key} = {host!r} is neither an IP address nor a name with 1 to 63 characters between "
-            "its dots"
-        )
-
-
-def _validate_poles(sector: Sector) -> None:
-    poles = sector.poles
-    if not (sector.used_intersection_ids and sector.used_pole_ids):
-        raise InputError(f"sector {sector.id} has no intersections")
-    if len(poles) > MAX_POLES_PER_SECTOR:
-        raise InputError(
-            f"sector {sector.id} has {len(poles)} poles; the limit is {MAX_POLES_PER_SECTOR}"
-        )
-    hello_count = max(Counter(pole % sector.hello_period for pole in sector.used_pole_ids).values())
-    if sector.budget_bytes < hello_count * HELLO_WIRE_BYTES:
-        raise InputError(
-            f"sector {sector.id}: budget_mbit_s = {sector.budget_mbit_s} gives "
-            f"{sector.budget_bytes} bytes per frame, but hellos alone need "
-            f"{hello_count * HELLO_WIRE_BYTES}"
-        )
-
-
-def _validate_replicas(sector: Sector, nodes: dict[int, Node]) -> None:
-    node_ids = [replica.node for replica in sector.replicas]
-    if len(node_ids) != REPLICA_COUNT or len(set(node_ids)) != REPLICA_COUNT:
-        raise InputError(
-            f"sector {sector.id}: replicas must name {REPLICA_COUNT} distinct nodes, got {node_ids}"
-        )
-    hosts = sector.replicas + sector.retiring
-    _require_unique(f"sector {sector.id}: node", (replica.node for replica in hosts))
-    for replica in hosts:
-        if replica.node not in nodes:
-            raise InputError(f"sector {sector.id}: replicas names unknown node {replica.node}")
-        if replica.worker >= nodes[replica.node].workers:
-            raise InputError(
-                f"sector {sector.id}: replicas names worker {replica.worker} of node "
-                f"{replica.node}, which has workers = {nodes[replica.node].workers}"
-            )
-
-
-def _validate_ports(site: Site, nodes: dict[int, Node]) -> None:
-    endpoints = [
-        ("TCP", node, port)
-        for node in site.nodes
-        for worker in range(node.workers)
-        for port in (node.get_api_port(worker), node.get_peer_port(worker))
-    ] + [
-        ("UDP", nodes[replica.node], nodes[replica.node].get_pole_port(sector.id))
-        for sector in site.sectors
-        for replica in sector.replicas
-    ]
-    for protocol, node, port in endpoints:
-        if port > MAX_PORT:
-            raise InputError(
-                f"node {node.name}: port = {node.port} needs {protocol} port {port}, "
-                f"above {MAX_PORT}"
-            )
-    _require_unique(
-        "address", (f"{protocol} {node.host}:{port}" for protocol, node, port in endpoints)
-    )

@@ -7,19 +7,21 @@ from datetime import UTC, datetime
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection, build_intersections
 from polefuse.config.layout import SectorLayout
 from polefuse.config.placement import place_sectors
 from polefuse.config.site import (
+    DEFAULT_RANGE_M,
+    Intersection,
     Node,
     Routing,
     Sector,
     Site,
     ZoneLink,
-    validate_new_host,
-    validate_site,
 )
+from polefuse.config.site_validation import validate_new_host, validate_site
 
 # Latitude and longitude at which sites without real positions are drawn.
 _DEFAULT_ORIGIN: Final = (37.9, -122.7)
@@ -37,6 +39,7 @@ def build_site(
     routing: Routing = "pair",
     created_at: datetime | None = None,
     zone_links: Sequence[ZoneLink] = (),
+    range_m: float | None = None,
 ) -> Site:
     """Return a validated site in which every sector has replicas and a phase."""
     site = Site(
@@ -50,6 +53,7 @@ def build_site(
         policy=policy,
         routing=routing,
         zone_links=tuple(zone_links),
+        range_m=range_m,
     )
     validate_site(site)
     for node in nodes:
@@ -57,8 +61,36 @@ def build_site(
     return site
 
 
-def build_sectors(layouts: Sequence[SectorLayout], budget_mbit_s: float) -> list[Sector]:
-    """Return unplaced sectors for layouts, arranged side by side on the map."""
+def extract_sectors(site: Site) -> list[Sector]:
+    """Return the radio sectors of site that have intersections, without replicas or bundles.
+
+    They keep their IDs, poses and budgets, so that a new site can group them into other shards.
+    """
+
+    def extract_intersection(intersection: Intersection) -> Intersection:
+        poles = tuple(replace(pole, key_salt="") for pole in intersection.poles)
+        return replace(intersection, poles=poles, approaches_m=())
+
+    return [
+        Sector(
+            sector.id,
+            sector.name,
+            tuple(map(extract_intersection, sector.intersections)),
+            sector.budget_mbit_s,
+            sector.load_factor,
+            removed_intersection_ids=sector.removed_intersection_ids,
+            removed_pole_ids=sector.removed_pole_ids,
+        )
+        for sector in site.radio_sectors
+        if sector.intersections
+    ]
+
+
+def build_sectors(
+    layouts: Sequence[SectorLayout], budget_mbit_s: float, range_m: float = DEFAULT_RANGE_M
+) -> list[Sector]:
+    """Return unplaced sectors for layouts, side by side and out of each other's range_m."""
+    gap_m = _SECTOR_GAP_M + 2 * (range_m - DEFAULT_RANGE_M)
     extent_m = np.max([np.ptp(layout.intersection_xy_m, axis=0) for layout in layouts], axis=0)
     column_count = math.ceil(math.sqrt(len(layouts)))
     projection = LocalProjection(*_DEFAULT_ORIGIN)
@@ -66,7 +98,7 @@ def build_sectors(layouts: Sequence[SectorLayout], budget_mbit_s: float) -> list
     for index, layout in enumerate(layouts):
         row, column = divmod(index, column_count)
         first_xy_m = layout.intersection_xy_m[0] - layout.intersection_xy_m.min(axis=0)
-        xy_m = first_xy_m + (extent_m + _SECTOR_GAP_M) * (column, row)
+        xy_m = first_xy_m + (extent_m + gap_m) * (column, row)
         intersections = build_intersections(layout, *projection.unproject_position(*xy_m.tolist()))
         name = f"Sector {layout.sector}"
         sectors.append(Sector(layout.sector, name, intersections, float(budget_mbit_s)))

@@ -51,8 +51,9 @@ from polefuse.config.files import (
 from polefuse.config.node_secrets import extract_public_key
 from polefuse.config.pole_file import PoleFile, build_pole_file, format_pole_file
 from polefuse.config.revocations import Revocations
-from polefuse.config.site import Node, Site, validate_site
+from polefuse.config.site import Node, Site
 from polefuse.config.site_file import SiteHeader, format_site, parse_header, parse_site
+from polefuse.config.site_validation import validate_site
 from polefuse.durability import create_directory, sync_directory
 from polefuse.errors import InputError
 
@@ -253,7 +254,7 @@ class SiteDirectory:
         create_directory(self.path / "poles", SECRET_DIRECTORY_MODE)
         pole_files = (
             build_pole_file(site, sector, pole, keys[pole.id])
-            for sector in site.sectors
+            for sector in site.radio_sectors
             for pole in sector.poles
             if pole.id in keys
         )

@@ -6,7 +6,15 @@ from collections.abc import Container, Mapping, Sequence
 from msgspec.structs import replace
 
 from polefuse.config.placement import place_sectors
-from polefuse.config.site import Node, Replica, Sector, Site
+from polefuse.config.site import (
+    DEFAULT_RANGE_M,
+    Intersection,
+    Node,
+    Replica,
+    Sector,
+    Site,
+    merge_sectors,
+)
 from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
 
@@ -100,8 +108,27 @@ def replace_node(
 
 def set_budget(site: Site, name_or_id: str, budget_mbit_s: float) -> Site:
     """Return site with one sector's uplink budget changed."""
-    changed = replace(site.get_sector(name_or_id), budget_mbit_s=budget_mbit_s)
-    return set_sectors(site, [changed if item.id == changed.id else item for item in site.sectors])
+    changed = replace(site.get_radio_sector(name_or_id), budget_mbit_s=budget_mbit_s)
+    sectors = (changed if item.id == changed.id else item for item in site.radio_sectors)
+    return set_sectors(site, merge_sectors(sectors))
+
+
+def set_range(site: Site, range_m: float, names_or_ids: Sequence[str] = ()) -> Site:
+    """Return site with range_m for those intersections, or else for all, without exceptions."""
+    ids = {site.get_intersection(item).id for item in names_or_ids}
+
+    def update_intersection(item: Intersection) -> Intersection:
+        if not ids:
+            return replace(item, range_m=None)
+        return replace(item, range_m=range_m) if item.id in ids else item
+
+    sectors = tuple(
+        replace(sector, intersections=tuple(map(update_intersection, sector.intersections)))
+        for sector in site.sectors
+    )
+    if ids:
+        return replace(site, sectors=sectors)
+    return replace(site, sectors=sectors, range_m=range_m if range_m > DEFAULT_RANGE_M else None)
 
 
 def set_bundle(site: Site, sectors: Sequence[Sector], bundle_hash: str, site_hash: str) -> Site:

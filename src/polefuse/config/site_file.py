@@ -4,9 +4,12 @@ from collections.abc import Iterator
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from polefuse.config.files import decode_toml, quote_toml_string
-from polefuse.config.site import Node, Replica, Sector, Site, ZoneLink, validate_site
+from polefuse.config.site import Node, Replica, Sector, Site, ZoneLink, merge_sectors
+from polefuse.config.site_validation import validate_site
+from polefuse.errors import InputError
 
 _HEADER = """\
 # polefuse site file. Change a running site with `polefuse site ...`, which rewrites this file.
@@ -22,6 +25,9 @@ id = {id}
 created_at = {created_at}
 # Saved results are deleted after this many days.
 retention_days = {site.retention_days}
+# Vehicles and cyclists are published up to this distance from a centre, 40 to 200. An intersection
+# may have its own range_m.
+{range_line}
 # Model bundle: "detections" for detectors that list objects, "compact" or "dense" for feature
 # tokens, or a path from `polefuse fit`, relative to this file.
 bundle = {bundle}
@@ -43,7 +49,7 @@ destroyed_node_ids = {destroyed_node_ids}
 {map_hashes}\
 
 # Nodes. Worker w serves the HTTP API on TCP port + w and other nodes on TCP port + workers + w.
-# The poles of sector s send to UDP port + s. Use one worker per core.
+# The poles of shard s send to UDP port + s. Use one worker per core.
 # If the nodes have a zone, such as zone = "east", a sector's replicas are in three different ones.
 """
 _GENERATION_LINES = '# `polefuse site restore` sets this key.\ngeneration = "{}"\n'
@@ -51,6 +57,7 @@ _MAP_LINES = "# By sector ID, the file in maps/ from `polefuse map set`.\nmap_ha
 _SECTORS_COMMENT = """
 # Sectors. The poles of a sector share one uplink.
 #   budget_mbit_s  uplink budget, including IP and UDP headers
+#   shard          the ID of an earlier sector, whose next five keys apply; never change it
 #   load_factor    traffic relative to an average sector; placement balances by it
 #   phase_ms       capture time within each 100 ms period; never change it
 #   hello_period   frames between a pole's keep-alive datagrams; never change it
@@ -60,6 +67,8 @@ _SECTORS_COMMENT = """
 # from true north. latency_ms is how much older a pole's views are than it reports.
 # Saved results refer to the IDs, so never reuse one.
 """
+_SHARD_KEYS = ("load_factor", "phase_ms", "hello_period", "replicas", "retiring", "bundle_hashes")
+_DEFAULT_SECTOR = Sector(0, "")
 
 
 class SiteHeader(msgspec.Struct):
@@ -75,6 +84,11 @@ class SiteHeader(msgspec.Struct):
 def parse_site(text: str) -> Site:
     """Return the validated site that text describes."""
     site = decode_toml(text, Site)
+    for sector in site.sectors:
+        for key in ("joined_sectors", *_SHARD_KEYS * (sector.shard_id != sector.id)):
+            if getattr(sector, key) != getattr(_DEFAULT_SECTOR, key):
+                raise InputError(f"sector {sector.id}: remove {key}, which its shard determines")
+    site = replace(site, sectors=merge_sectors(site.sectors))
     validate_site(site)
     return site
 
@@ -96,13 +110,14 @@ def format_site(site: Site) -> str:
         generation=_GENERATION_LINES.format(site.generation) if site.generation else "",
         map_hashes=_MAP_LINES.format(map_lines) if map_lines else "",
         created_at=site.created_at.isoformat(),
+        range_line=f"range_m = {site.range_m}" if site.range_m else "# range_m = 40",
         bundle=quote_toml_string(site.bundle),
         removed_node_ids=list(site.removed_node_ids),
         destroyed_node_ids=list(site.destroyed_node_ids),
         zone_links="".join(map(_format_zone_link, site.zone_links)),
         policy=quote_toml_string(site.policy),
     )
-    sector_lines = (line for sector in site.sectors for line in _format_sector(sector))
+    sector_lines = (line for sector in site.radio_sectors for line in _format_sector(sector))
     return "".join([header, *map(_format_node, site.nodes), _SECTORS_COMMENT, *sector_lines])
 
 
@@ -128,24 +143,40 @@ def _format_replicas(key: str, replicas: tuple[Replica, ...]) -> str:
     return f"{key} = [{', '.join(tables)}]\n" if replicas else ""
 
 
-def _format_sector(sector: Sector) -> Iterator[str]:
+def _format_shard_keys(sector: Sector) -> Iterator[str]:
     yield (
-        f"\n[[sectors]]\nid = {sector.id}\nname = {quote_toml_string(sector.name)}\n"
-        f"budget_mbit_s = {sector.budget_mbit_s}\nload_factor = {sector.load_factor}\n"
+        f"load_factor = {sector.load_factor}\n"
         f"phase_ms = {sector.phase_ms}\nhello_period = {sector.hello_period}\n"
     )
     yield _format_replicas("replicas", sector.replicas)
     yield _format_replicas("retiring", sector.retiring)
     if sector.bundle_hashes:
         yield f"bundle_hashes = {_format_strings(sector.bundle_hashes)}\n"
+
+
+def _format_sector(sector: Sector) -> Iterator[str]:
+    yield (
+        f"\n[[sectors]]\nid = {sector.id}\nname = {quote_toml_string(sector.name)}\n"
+        f"budget_mbit_s = {sector.budget_mbit_s}\n"
+    )
+    if sector.shard_id == sector.id:
+        yield from _format_shard_keys(sector)
+    else:
+        yield f"shard = {sector.shard}\n"
     for key in ("removed_intersection_ids", "removed_pole_ids"):
         if ids := getattr(sector, key):
             yield f"{key} = {list(ids)}\n"
     for item in sector.intersections:
         yield (
             f"\n[[sectors.intersections]]\nid = {item.id}\nname = {quote_toml_string(item.name)}\n"
-            f"latitude = {item.latitude}\nlongitude = {item.longitude}\npoles = [\n"
+            f"latitude = {item.latitude}\nlongitude = {item.longitude}\n"
         )
+        if item.range_m:
+            yield f"range_m = {item.range_m}\n"
+        if item.approaches_m:
+            rings = msgspec.json.encode(item.approaches_m).decode()
+            yield f"approaches_m = {rings}  # from the map; edits have no effect\n"
+        yield "poles = [\n"
         for pole in item.poles:
             salt = f", key_salt = {quote_toml_string(pole.key_salt)}" if pole.key_salt else ""
             latency = f", latency_ms = {pole.latency_ms}" if pole.latency_ms else ""

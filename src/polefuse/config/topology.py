@@ -30,6 +30,18 @@ class SectorRoute(msgspec.Struct, frozen=True):
     phase_ms: int
     replicas: list[ReplicaUrl]
     is_removed: bool = False  # the intersection has only saved results
+    shard: int | None = None  # set if the sector has joined another one's replicas
+    # A replica that lacks CPU time, and should serve no live stream while another one does. Only
+    # the replicas state it.
+    slow_node: int | None = None
+
+    @property
+    def shard_id(self) -> int:
+        return self.sector if self.shard is None else self.shard
+
+    @property
+    def slow_url(self) -> str | None:
+        return next((item.url for item in self.replicas if item.node == self.slow_node), None)
 
 
 class Centre(msgspec.Struct, frozen=True):
@@ -47,6 +59,14 @@ class CentrePeriod(msgspec.Struct, frozen=True):
     centres: dict[int, Centre]
 
 
+class LayoutPeriod(msgspec.Struct, frozen=True):
+    """An intersection with its poles, at least from first_frame to before stop_frame."""
+
+    first_frame: int
+    stop_frame: int
+    intersection: Intersection | None  # None if it did not exist, or is no longer known
+
+
 class SiteTime(msgspec.Struct, frozen=True):
     """The Unix time by the clock with which a sector's replicas number their frames."""
 
@@ -62,6 +82,11 @@ class SectorTopology(msgspec.Struct, frozen=True):
     phase_ms: int
     replicas: list[ReplicaUrl]
     intersections: tuple[Intersection, ...]
+    shard: int | None = None  # set if the sector has joined another one's replicas
+
+    @property
+    def shard_id(self) -> int:
+        return self.id if self.shard is None else self.shard
 
 
 class Topology(msgspec.Struct, frozen=True):
@@ -76,9 +101,9 @@ class Topology(msgspec.Struct, frozen=True):
 
 
 def _omit_private_fields(intersection: Intersection) -> Intersection:
-    """Released clients reject a Pole with key_salt or latency_ms, which are encoded if set."""
+    """Released clients reject the fields that this resets, which are encoded only if set."""
     poles = tuple(replace(pole, key_salt="", latency_ms=0) for pole in intersection.poles)
-    return replace(intersection, poles=poles)
+    return replace(intersection, poles=poles, range_m=None, approaches_m=())
 
 
 def build_topology(site: Site) -> Topology:
@@ -101,8 +126,9 @@ def build_topology(site: Site) -> Topology:
             sector.phase_ms,
             [ReplicaUrl(item.node, nodes[item.node].urls[item.worker]) for item in sector.replicas],
             tuple(map(_omit_private_fields, sector.intersections)),
+            None if sector.shard_id == sector.id else sector.shard_id,
         )
-        for sector in site.sectors
+        for sector in site.radio_sectors
     ]
     return Topology(
         site.name, site.revision, site.first_frame, site.retention_days, [*nodes.values()], sectors

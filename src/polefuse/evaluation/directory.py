@@ -2,7 +2,6 @@
 
 import multiprocessing
 import os
-import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -15,6 +14,7 @@ from polefuse.evaluation.html_report import render_html
 from polefuse.evaluation.reading import list_sectors, open_directory
 from polefuse.evaluation.report import Report, ServerUsage, build_report
 from polefuse.evaluation.summary import load_summary, save_summary, summarize_sector
+from polefuse.parallel import exit_with_parent
 
 _MAX_PROCESS_COUNT = 16
 _SUMMARY_PATTERN = "summaries/sector-*.npz"
@@ -45,17 +45,6 @@ def evaluate_directory(output_directory: Path) -> Report:
     return report
 
 
-def _exit_with_parent() -> None:
-    """Make a pool's worker exit if its parent is killed, instead of waiting for tasks."""
-
-    def wait_for_parent() -> None:
-        if parent := multiprocessing.parent_process():
-            parent.join()
-            os._exit(1)
-
-    threading.Thread(target=wait_for_parent, daemon=True).start()
-
-
 def _write_summary(output_directory: Path, sector: int) -> None:
     path = output_directory / _SUMMARY_PATTERN.replace("*", str(sector))
     save_summary(summarize_sector(open_directory(output_directory), sector), path)
@@ -66,7 +55,7 @@ def _summarize_records(output_directory: Path) -> None:
     if sectors := list_sectors(datasets):
         process_count = min(len(sectors), len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT)
         context = multiprocessing.get_context("fork")
-        with ProcessPoolExecutor(process_count, context, _exit_with_parent) as executor:
+        with ProcessPoolExecutor(process_count, context, exit_with_parent) as executor:
             list(executor.map(partial(_write_summary, output_directory), sectors))
     if servers := datasets["servers"].to_table().to_pylist():
         path = output_directory / _SERVERS_PATH

@@ -1,4 +1,4 @@
-"""Chooses among the plausible (token, slot) pairs of one pole.
+"""Chooses among the plausible (token, slot) pairs of a few poles.
 
 Slots compete for each token in a softmax that includes the birth of a new slot. Belief propagation
 adds the constraint that a slot takes one token per sensor.
@@ -13,21 +13,25 @@ from numpy.typing import NDArray
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.likelihoods import get_repeat_share
-from polefuse.fusion.slots import RecordArray, SlotTable
+from polefuse.fusion.slots import SENSORS_PER_POLE, RecordArray, SlotTable
 from polefuse.jit import internal_kernel
 from polefuse.simd.vectors import select_lanes
 
 MIN_PAIR_ODDS: Final = 1.0
+# The tokens of this many consecutive poles can be assigned together.
+MAX_GROUP_POLES: Final = 8
+MAX_GROUP_TOKENS: Final = MAX_GROUP_POLES * TOKENS_PER_POLE
+MAX_GROUP_SENSORS: Final = MAX_GROUP_POLES * SENSORS_PER_POLE
 _PROPAGATION_ITERATIONS: Final = 3
 
 CANDIDATE_DTYPE: Final = np.dtype(
     [
-        *((name, np.int32) for name in ("token_row", "slot_index")),
+        *((name, np.uint32) for name in ("token_row", "slot_index")),
+        ("token_key", np.uint32),  # below MAX_GROUP_TOKENS
+        ("slot_key", np.uint32),  # identifies the slot and the sensor
         ("odds", np.float32),
-        ("token_key", np.int32),  # counts the pole's tokens
-        ("slot_key", np.int32),  # identifies the slot and the sensor
         ("repeat_odds", np.float32),  # the odds if the slot also takes another token of the sensor
-        ("is_repeat", np.int32),
+        ("is_repeat", np.int64),
         ("belief", np.float64),  # odds times the slot's availability to this token
         ("claim", np.float64),  # the token's message to the slot
     ]
@@ -100,15 +104,17 @@ def _accept_uncontested_pairs(
     for pair in pairs:
         token_counts[pair.token_key] += 1
         slot_counts[pair.slot_key] += 1
-    count = 0
+    count = np.uint64(0)
     for pair in pairs:
         is_contested = token_counts[pair.token_key] + slot_counts[pair.slot_key] > 2
         token = tokens[pair.token_row]
-        token.slot_index = select_lanes(is_contested, NO_SLOT, pair.slot_index)
-        token.probability = pair.odds / (1 + pair.odds)
-        pairs[count] = pair
-        count += is_contested
-    return count
+        token.slot_index = select_lanes(is_contested, NO_SLOT, np.int64(pair.slot_index))
+        token.probability = pair.odds / (np.float32(1) + pair.odds)
+        kept = pairs[count]
+        kept.token_row, kept.slot_index, kept.odds = pair.token_row, pair.slot_index, pair.odds
+        kept.token_key, kept.slot_key = pair.token_key, pair.slot_key
+        count += np.uint64(is_contested)
+    return np.int64(count).item()
 
 
 @internal_kernel
@@ -119,7 +125,7 @@ def assign_tokens(
 
     scratch has one element per token_key and one per slot_key.
     """
-    token_values, slot_values = scratch[:TOKENS_PER_POLE], scratch[TOKENS_PER_POLE:]
+    token_values, slot_values = scratch[:MAX_GROUP_TOKENS], scratch[MAX_GROUP_TOKENS:]
     contested = pairs[: _accept_uncontested_pairs(pairs, tokens, token_values, slot_values)]
     for pair in contested:
         share = get_repeat_share(table.slots[pair.slot_index], table.parameters[0])

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.deferral import coast_modes
-from polefuse.fusion.features import describe_slots
+from polefuse.fusion.features import describe_lifetime, describe_slots
 from polefuse.fusion.geometry import (
     clip_magnitude,
     compute_log_odds,
@@ -17,7 +17,9 @@ from polefuse.fusion.geometry import (
     saturate_value,
     wrap_angle,
 )
+from polefuse.fusion.misses import describe_age, describe_misses
 from polefuse.fusion.motion import MIN_HEADING_SPEED_M_S, filter_motion
+from polefuse.fusion.neighbours import relate_slots
 from polefuse.fusion.networks import MEMORY_WIDTH, apply_slot_network
 from polefuse.fusion.pair_features import get_motor_probability, get_speed
 from polefuse.fusion.sizes import estimate_size
@@ -48,6 +50,7 @@ from polefuse.simd.blocks import (
     allocate_records,
     allocate_rows,
     clear_record,
+    load_fields,
     load_records,
     load_rows,
     store_block,
@@ -76,6 +79,7 @@ _MAX_TENTATIVE_LOG_ODDS: Final = -1.8
 _CONFIRMATION_EVIDENCE: Final = 3.2  # at which the floor on existence is 0.5
 _MAX_FLOOR_LOG_ODDS: Final = 2.0
 _CONFIRMED_SCORE: Final = 0.6
+_SEEDED_AGE_FRAMES: Final = 40  # a result does not store an object's age
 # Log-odds against a motor vehicle, per contradiction, per unit of proximity to a stronger slot,
 # per four silent frames, and per miss.
 _MOTOR_VEHICLE_WEIGHT: Final = 1.2
@@ -215,13 +219,25 @@ def _estimate_score(
 
 
 @internal_kernel
+def _add_earlier_age(features: Block, slot: Block, frame: int) -> None:
+    """Keep the network from widening the deviations of an established object after a takeover."""
+    is_established = (slot.seed_score > _CONFIRMED_SCORE) & (slot.is_new_seed == 0)
+    age = count_frames(slot.birth_frame, frame) + is_established * _SEEDED_AGE_FRAMES
+    features.context.age, features.lifetime = describe_age(age), describe_lifetime(age)
+
+
+@internal_kernel
 def estimate_block(workspace: Workspace, slot_indices: NDArray[np.int32], frame_count: int) -> None:
     """Apply the sums of at most LANE_COUNT slots, and update their estimates and memories."""
     table, memories, recording = workspace.table, workspace.memories, workspace.recording
     networks, lanes = workspace.networks, get_block_rows(0, len(slot_indices))
     frame, parameters = table.counters[0].frame, table.parameters[0]
     indices = gather_vector(slot_indices, lanes)
-    slot, sums = load_records(table.slots, indices), load_records(table.sums, indices)
+    slot = load_fields(table.slots, indices, "intersection_row", "is_new_seed")
+    features, baseline = allocate_records(FEATURE_DTYPE), allocate_records(BASELINE_DTYPE)
+    describe_misses(features.context, slot, indices, workspace)
+    relate_slots(features.context, slot, indices, workspace, len(slot_indices))
+    sums = load_records(table.sums, indices)
     modes, predicted_state = (
         load_rows(table.modes, indices, MODE_ROW_WIDTH),
         allocate_rows(STATE_SIZE),
@@ -236,12 +252,11 @@ def estimate_block(workspace: Workspace, slot_indices: NDArray[np.int32], frame_
     slot.coasted_s = 0.0
     filter_motion(slot, view_columns(modes), sums, frame, frame_count, parameters)
     store_block(table.modes, indices, modes)
-    features, baseline = allocate_records(FEATURE_DTYPE), allocate_records(BASELINE_DTYPE)
-    features.context = load_records(workspace.contexts, lanes)
     describe_slots(features, baseline, slot, modes, sums, predicted_state, frame)
     if parameters.reads_detections:
         # The network would widen a seeded slot's deviations for 10 s, and weaken its alarms.
         features.is_seeded = features.seed_log_odds = 0.0
+        _add_earlier_age(features, slot, frame)
     memory = load_rows(memories, indices, MEMORY_WIDTH)
     for column in range(MEMORY_WIDTH):
         memory[column] = select_lanes(features.is_new > 0, 0.0, memory[column])

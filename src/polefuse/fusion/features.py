@@ -64,6 +64,12 @@ _BIAS_VARIANCE_GAIN: Final = 0.1
 
 
 @internal_kernel
+def describe_lifetime(frame_count: Vector) -> Vector:
+    """Return the network input `lifetime` of a slot that has existed for frame_count frames."""
+    return 2 * min(frame_count, _MAX_LIFETIME_FRAMES) / _MAX_LIFETIME_FRAMES
+
+
+@internal_kernel
 def _describe_history(features: Block, slot: Block, frame: int) -> None:
     slot.missed_detections += features.context.missed_near_camera
     slot.missed_detections *= slot.alive_frame != frame
@@ -74,7 +80,7 @@ def _describe_history(features: Block, slot: Block, frame: int) -> None:
     features.silence = math.sqrt(count_frames(slot.alive_frame, frame)) / 2
     age = count_frames(slot.birth_frame, frame)
     features.is_new = age == 0
-    features.lifetime = 2 * min(age, _MAX_LIFETIME_FRAMES) / _MAX_LIFETIME_FRAMES
+    features.lifetime = describe_lifetime(age)
     features.is_seeded = (slot.seed_score > 0) * max(0.0, 1 - age / _SEED_FRAMES)
     features.seed_log_odds = features.is_seeded * compute_log_odds(slot.seed_score) / 3
     x_m, y_m = slot.state[X] - slot.birth_xy_m[0], slot.state[Y] - slot.birth_xy_m[1]

@@ -22,6 +22,8 @@ from polefuse.fusion.slots import (
 )
 from polefuse.fusion.tokens import MAX_VARIANCE
 from polefuse.jit import internal_kernel
+from polefuse.simd.blocks import Block
+from polefuse.simd.vectors import Value
 
 _MIN_UNKNOWN_M2_S2: Final = 20.0  # the trace of the velocity's covariance
 MAX_SPEED_M_S: Final = 45.0
@@ -38,10 +40,10 @@ _MAX_ACROSS_SHARE: Final = 0.5
 
 
 @internal_kernel
-def lacks_velocity(slot: Record) -> bool:
+def lacks_velocity(slot: Record | Block) -> Value:
     """Return whether the slot is probably real, and its tokens have not shown its velocity yet."""
     variance = slot.covariance[ENTRY[VX, VX]] + slot.covariance[ENTRY[VY, VY]]
-    return bool((variance > _MIN_UNKNOWN_M2_S2) & (slot.mean_log_odds > LIKELY_LOG_ODDS))
+    return (variance > _MIN_UNKNOWN_M2_S2) & (slot.mean_log_odds > LIKELY_LOG_ODDS)
 
 
 @internal_kernel
@@ -66,10 +68,10 @@ def has_unsent_sighting(table: SlotTable, pole: Record, slot_index: int, token: 
         return False
     link = get_link(table.links, slot_index, link_index)
     is_unsent = (pole.alive_mask & ~pole.sent_mask) >> link.token_index & 1
-    is_same_sensor = link.sensor_mask >> token.sensor_index & 1
+    if not is_unsent & link.sensor_mask >> token.sensor_index:
+        return False
     x_m, y_m = predict_position(slot, token)
-    distance_m = abs(complex(token.x_m - x_m, token.y_m - y_m))
-    return bool(is_unsent and is_same_sensor and distance_m >= MIN_STEP_M)
+    return bool((token.x_m - x_m) ** 2 + (token.y_m - y_m) ** 2 >= MIN_STEP_M**2)
 
 
 @internal_kernel

@@ -8,16 +8,15 @@ from typing import Final
 import numpy as np
 
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
-from polefuse.fusion.slots import ENTRY, ENTRY_COUNT, HEADING, STATE_SIZE
+from polefuse.fusion.slots import ENTRY, ENTRY_COUNT, HEADING, INFORMATION_ENTRY, STATE_SIZE
 from polefuse.jit import internal_kernel
-from polefuse.simd.blocks import Block, allocate_rows
+from polefuse.simd.blocks import Block, allocate_rows, slice_columns
+from polefuse.simd.triangles import add_outer_product
 from polefuse.simd.vectors import Mask, Value, Vector, select_lanes
 
 # P[i, j] is gaussian[COVARIANCE[i, j]].
 COVARIANCE: Final = STATE_SIZE + ENTRY
-_ROWS, _COLUMNS = map(np.ascontiguousarray, np.tril_indices(STATE_SIZE))  # the inverse of ENTRY
-# No measurement involves both the position group and the heading group, so an information matrix
-# has two diagonal blocks. This is the end of each state index's block.
+# The end of each state index's block in an information matrix.
 _GROUP_ENDS: Final = np.where(np.arange(STATE_SIZE) < HEADING, HEADING, STATE_SIZE)
 # An update removes at most this share of a variance, which exceeds the rounding error of float32
 # and so keeps the covariance positive definite.
@@ -74,14 +73,13 @@ def reset_component(
 @internal_kernel
 def merge_gaussians(target: Block, source: Block, weight: Vector) -> None:
     """Give target the moments of the mixture (1 - weight) * target + weight * source."""
-    differences = allocate_rows(STATE_SIZE)
+    differences, retained = allocate_rows(STATE_SIZE), 1 - weight
     for row in range(STATE_SIZE):
         differences[row] = source[row] - target[row]
         target[row] += weight * differences[row]
-    for entry in range(ENTRY_COUNT):
-        own = target[STATE_SIZE + entry]
-        own += weight * differences[_ROWS[entry]] * differences[_COLUMNS[entry]]
-        target[STATE_SIZE + entry] = (1 - weight) * own + weight * source[STATE_SIZE + entry]
+    for column in range(STATE_SIZE, STATE_SIZE + ENTRY_COUNT):
+        target[column] = retained * target[column] + weight * source[column]
+    add_outer_product(slice_columns(target, STATE_SIZE), differences, retained * weight)
 
 
 @internal_kernel
@@ -93,8 +91,8 @@ def add_measurement(
         scaled = precision * weights[row]
         sums.information_vector[row] += scaled * innovation
         for column in range(start, end):
-            if column <= row:
-                sums.information_matrix[ENTRY[row, column]] += scaled * weights[column]
+            if column <= row and row < _GROUP_ENDS[column]:
+                sums.information_matrix[INFORMATION_ENTRY[row, column]] += scaled * weights[column]
 
 
 @internal_kernel
@@ -106,18 +104,20 @@ def factor_information(matrix: Block, vector: Block) -> None:
     """
     limits = allocate_rows(STATE_SIZE)
     for pivot in range(STATE_SIZE):
-        limits[pivot] = _MIN_PIVOT_SHARE * matrix[ENTRY[pivot, pivot]] + 1e-9
+        limits[pivot] = _MIN_PIVOT_SHARE * matrix[INFORMATION_ENTRY[pivot, pivot]] + 1e-9
     for pivot in range(STATE_SIZE):
-        precision = matrix[ENTRY[pivot, pivot]]
+        precision = matrix[INFORMATION_ENTRY[pivot, pivot]]
         is_measured = precision > limits[pivot]
         inverse = select_lanes(is_measured, 1 / precision, 0.0)
-        matrix[ENTRY[pivot, pivot]] = select_lanes(is_measured, precision, 0.0)
+        matrix[INFORMATION_ENTRY[pivot, pivot]] = select_lanes(is_measured, precision, 0.0)
         for row in range(_GROUP_ENDS[pivot] - 1, pivot, -1):
-            factor = matrix[ENTRY[row, pivot]] * inverse
+            factor = matrix[INFORMATION_ENTRY[row, pivot]] * inverse
             for column in range(pivot + 1, row + 1):
-                matrix[ENTRY[row, column]] -= factor * matrix[ENTRY[column, pivot]]
+                matrix[INFORMATION_ENTRY[row, column]] -= (
+                    factor * matrix[INFORMATION_ENTRY[column, pivot]]
+                )
             vector[row] -= factor * vector[pivot]
-            matrix[ENTRY[row, pivot]] = factor
+            matrix[INFORMATION_ENTRY[row, pivot]] = factor
         vector[pivot] *= inverse
 
 
@@ -135,18 +135,17 @@ def apply_measurement(
     for index in range(STATE_SIZE):
         cross[index] = gaussian[COVARIANCE[pivot, index]]
     for row in range(pivot + 1, _GROUP_ENDS[pivot]):
-        weight = matrix[ENTRY[row, pivot]]
+        weight = matrix[INFORMATION_ENTRY[row, pivot]]
         innovation += weight * (reference[row] - gaussian[row])
         for index in range(STATE_SIZE):
             cross[index] += weight * gaussian[COVARIANCE[row, index]]
     variance = cross[pivot]  # h' P h
     for row in range(pivot + 1, _GROUP_ENDS[pivot]):
-        variance += matrix[ENTRY[row, pivot]] * cross[row]
-    precision = matrix[ENTRY[pivot, pivot]]
+        variance += matrix[INFORMATION_ENTRY[row, pivot]] * cross[row]
+    precision = matrix[INFORMATION_ENTRY[pivot, pivot]]
     ratio = 1 + precision * abs(variance) / _MAX_VARIANCE_REDUCTION
     precision /= ratio
     for row in range(STATE_SIZE):
         gaussian[row] += cross[row] * precision * innovation
-    for entry in range(ENTRY_COUNT):
-        gaussian[STATE_SIZE + entry] -= cross[_ROWS[entry]] * precision * cross[_COLUMNS[entry]]
+    add_outer_product(slice_columns(gaussian, STATE_SIZE), cross, -precision)
     return precision * innovation * innovation, ratio

@@ -35,6 +35,12 @@ def normalize_vector(x: Value, y: Value) -> tuple[Value, Value]:
 
 
 @internal_kernel
+def measure_length(vector: complex) -> float:
+    """Return abs(vector), without the call of hypot, which takes ten times as long."""
+    return math.sqrt(vector.real * vector.real + vector.imag * vector.imag)
+
+
+@internal_kernel
 def measure_surface_distance(box: Record | Block, unit_x: Value, unit_y: Value) -> Value:
     """Return the distance from the centre of box to its edge along a unit vector."""
     along, across = rotate_vector(unit_x, unit_y, box.cosine, -box.sine)

@@ -213,8 +213,8 @@ def score_pairs(
     for start in range(0, len(pairs), LANE_COUNT):
         rows = get_block_rows(start, len(pairs))
         block, features = load_records(pairs, rows), allocate_records(PAIR_FEATURE_DTYPE)
-        first = load_fields(slots, block.vehicle_index, "birth_frame", "state")
-        second = load_fields(slots, block.other_index, "birth_frame", "state")
+        first = load_fields(slots, block.vehicle_index, "birth_frame", "trailing_xy_m")
+        second = load_fields(slots, block.other_index, "birth_frame", "trailing_xy_m")
         _align_unknown_axis(first, second)
         if parameters.reads_detections:
             prepare_member(first)

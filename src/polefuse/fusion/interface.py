@@ -65,7 +65,7 @@ class PoleHealth(NamedTuple):
     offset_xy_m: NDArray[np.float64]  # [pole, 2]
     heading_error_rad: NDArray[np.float64]  # [pole]
     latency_s: NDArray[np.float64]  # [pole]
-    visibilities: NDArray[np.float32]  # [pole, bearing bin], see poles.get_visibility
+    visibilities: NDArray[np.float32]  # [pole, bearing bin]: P(it is in the camera's field)
 
 
 class FusedFrame(NamedTuple):

@@ -15,7 +15,15 @@ from polefuse.constants import (
     SCORED_RADIUS_M,
 )
 from polefuse.fusion.deferral import CLUTTER_EXISTENCE, choose_period
-from polefuse.fusion.grid import SlotGrid, clear_grid, insert_slot
+from polefuse.fusion.distant_areas import reduce_distance
+from polefuse.fusion.grid import (
+    ENTRY_DTYPE,
+    SlotGrid,
+    clear_grid,
+    fill_entry,
+    insert_entry,
+    insert_slot,
+)
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.motion import UNKNOWN_HEADING_VARIANCE, initialize_modes
 from polefuse.fusion.slots import (
@@ -32,17 +40,20 @@ from polefuse.fusion.slots import (
     X,
     Y,
     count_frames,
+    prefetch_flags,
+    prefetch_moments,
 )
+from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.arrays import prefetch_rows
-from polefuse.simd.blocks import Block, clear_record, load_fields, store_block
+from polefuse.simd.arrays import gather_vector, get_block_rows
+from polefuse.simd.blocks import Block, allocate_records, clear_record, load_fields, store_block
 from polefuse.simd.reference import Reference
 from polefuse.simd.vectors import (
     LANE_COUNT,
     Mask,
     Value,
     Vector,
-    get_lane_indices,
+    convert_to_int32,
     pack_mask,
     select_lanes,
 )
@@ -93,6 +104,7 @@ def create_slot(
     """Activate the lowest free slot. Return NO_SLOT if there is none or (x_m, y_m) is untracked."""
     slots, counters = table.slots, table.counters[0]
     row, distance_m = _find_nearest_intersection(centres_xy_m, x_m, y_m)
+    distance_m = reduce_distance(table.distant_areas, x_m, y_m, distance_m)
     if distance_m > _get_tracked_radius(speed_m_s):
         return NO_SLOT
     index: int = counters.first_free_slot
@@ -185,13 +197,7 @@ def _has_expired(slot: Block, frame: int) -> Mask:
 
 
 @internal_kernel
-def _advance_block(
-    slot: Block, grid: SlotGrid, frame: int, frame_count: int, parameters: Record
-) -> Mask:
-    """Advance slots by frame_count frames from frame, and return which of them are deferred."""
-    period, is_static = choose_period(slot, frame, parameters)
-    is_deferred = count_frames(slot.estimate_frame, frame) + frame_count < period
-    period_s = FRAME_PERIOD_S * ~(is_deferred & is_static)
+def _advance_moments(slot: Block, period_s: Vector, frame_count: int, parameters: Record) -> None:
     estimate, state = slot.estimate, slot.state
     x_m, y_m, vx_m_s, vy_m_s = state[X], state[Y], state[VX], state[VY]
     for _ in range(frame_count):
@@ -200,36 +206,68 @@ def _advance_block(
     estimate.y_m += state[Y] - y_m
     estimate.vx_m_s += state[VX] - vx_m_s
     estimate.vy_m_s += state[VY] - vy_m_s
-    slot.coasted_s += is_deferred * frame_count * period_s
-    slot.hazard_proximity = slot.hazard_forecast = 0.0
-    slot.intersection_row, slot.centre_distance_m = _find_nearest_intersection(
-        grid.centres_xy_m, slot.state[X], slot.state[Y]
-    )
-    return is_deferred
 
 
 @internal_kernel
-def _advance_table(table: SlotTable, grid: SlotGrid, frame_count: int) -> int:
+def _count_constant_frames(slot: Block, period: Vector, frame: int) -> Vector:
+    """Return the frames from frame until static clutter is due, or may expire."""
+    count = convert_to_int32(period) - count_frames(slot.estimate_frame, frame)
+    count = min(count, _MIN_SILENT_FRAMES + 1 - count_frames(slot.alive_frame, frame))
+    return min(count, MAX_SILENT_FRAMES + 1 - count_frames(slot.update_frame, frame))
+
+
+@internal_kernel
+def _advance_block(
+    table: SlotTable, grid: SlotGrid, indices: NDArray[np.int32], frame_count: int
+) -> None:
+    """Advance at most LANE_COUNT slots by frame_count frames, and update their grid entries."""
+    frame, parameters = table.counters[0].frame, table.parameters[0]
+    rows = gather_vector(indices, get_block_rows(0, len(indices)))
+    slot = load_fields(table.slots, rows, "intersection_row", "coasted_s")
+    period, is_static = choose_period(slot, frame, parameters)
+    is_deferred = count_frames(slot.estimate_frame, frame) + frame_count < period
+    period_s = FRAME_PERIOD_S * ~(is_deferred & is_static)
+    _advance_moments(slot, period_s, frame_count, parameters)
+    slot.coasted_s += is_deferred * frame_count * period_s
+    slot.hazard_proximity = slot.hazard_forecast = 0.0
+    x_m, y_m, entry = slot.state[X], slot.state[Y], allocate_records(ENTRY_DTYPE)
+    slot.intersection_row, distance_m = _find_nearest_intersection(grid.centres_xy_m, x_m, y_m)
+    slot.centre_distance_m = reduce_distance(table.distant_areas, x_m, y_m, distance_m)
+    store_block(table.slots, rows, slot)
+    fill_entry(entry, slot, distance_m)
+    is_clutter = max(slot.estimate.existence, slot.estimate.score) < CLUTTER_EXISTENCE
+    # With detections, the existence of a deferred slot changes in every frame.
+    is_constant = is_clutter & is_static & (parameters.reads_detections == 0)
+    entry.advance_frame = frame + is_constant * _count_constant_frames(slot, period, frame)
+    entry.is_active = ~(_has_expired(slot, frame) | (frame_count > MAX_SILENT_FRAMES))
+    store_block(grid.entries, rows, entry)
+    for lane in range(len(indices)):
+        record = table.slots[np.uint64(indices[lane])]
+        record.is_active = pack_mask(entry.is_active > 0) >> lane & 1
+        record.is_deferred = pack_mask(is_deferred) >> lane & 1
+        record.is_clutter = pack_mask(is_clutter) >> lane & 1
+
+
+@internal_kernel
+def _advance_table(workspace: Workspace, frame_count: int) -> int:
     """Return the new slot_limit."""
-    counters, slots, slot_limit = table.counters[0], table.slots, 0
-    clear_grid(grid)
-    for start in range(0, counters.slot_limit, LANE_COUNT):
-        rows = start + get_lane_indices()
-        block = load_fields(slots, rows, "intersection_row", "coasted_s")
-        prefetch_rows(slots, start + LANE_COUNT, LANE_COUNT)
-        is_deferred = _advance_block(block, grid, counters.frame, frame_count, table.parameters[0])
-        store_block(slots, rows, block)
-        expired_mask = pack_mask(
-            _has_expired(block, counters.frame) | (frame_count > MAX_SILENT_FRAMES)
-        )
-        is_clutter = max(block.estimate.existence, block.estimate.score) < CLUTTER_EXISTENCE
-        for lane, slot in enumerate(slots[start : start + LANE_COUNT]):
-            slot.is_active &= not expired_mask >> lane & 1
-            slot.is_deferred = pack_mask(is_deferred) >> lane & 1
-            slot.is_clutter = pack_mask(is_clutter) >> lane & 1
-            if slot.is_active:
-                insert_slot(grid, start + lane, slot)
-                slot_limit = start + lane + 1
+    table, grid, indices = workspace.table, workspace.grid, workspace.indices
+    counters, slots, count, slot_limit = table.counters[0], table.slots, 0, 0
+    for index in range(counters.slot_limit):
+        prefetch_flags(slots, index + LANE_COUNT)
+        is_constant = count_frames(counters.frame, grid.entries[index].advance_frame) > frame_count
+        indices[np.uint64(count)], is_active = index, slots[index].is_active
+        count += is_active & (not slots[index].is_deferred & is_constant)
+        grid.entries[index].is_active = is_active
+    for start in range(0, count, LANE_COUNT):
+        for index in indices[start + LANE_COUNT : min(start + 2 * LANE_COUNT, count)]:
+            prefetch_moments(slots, index)
+        _advance_block(table, grid, indices[start : min(start + LANE_COUNT, count)], frame_count)
+    clear_grid(grid, len(workspace.own_pole_rows))
+    for index in range(counters.slot_limit):
+        if grid.entries[index].is_active:
+            insert_entry(grid, index)
+            slot_limit = index + 1
     return slot_limit
 
 
@@ -242,7 +280,7 @@ def advance_slots(reference: Reference, frame: int, frame_count: int) -> int:
     workspace = reference.value
     counters = workspace.table.counters[0]
     frame_count = min(frame_count, MAX_SILENT_FRAMES + 1)
-    slot_limit = _advance_table(workspace.table, workspace.grid, frame_count)
+    slot_limit = _advance_table(workspace, frame_count)
     counters.frame, counters.slot_limit, counters.first_free_slot = frame, slot_limit, 0
     workspace.table.refused_birth_counts[:] = 0
     return frame_count if slot_limit else 1

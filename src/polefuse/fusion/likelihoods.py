@@ -10,10 +10,10 @@ from polefuse.fusion.innovations import (
     predict_radial_speed,
 )
 from polefuse.fusion.motion import MAX_USABLE_HEADING_VARIANCE, project_variance
-from polefuse.fusion.slots import ENTRY, HEADING, VX, VY, Record, RecordArray, SlotTable, X, Y
+from polefuse.fusion.slots import ENTRY, HEADING, VX, VY, Record, X, Y
 from polefuse.fusion.tokens import MAX_VARIANCE
 from polefuse.jit import internal_kernel
-from polefuse.simd.blocks import Block, load_fields
+from polefuse.simd.blocks import Block
 from polefuse.simd.vectors import Vector, select_lanes
 
 # The density of a new candidate's radial speed at 0, per m/s, and the speed where it has halved.
@@ -58,14 +58,11 @@ def _compare_speed(slot: Block, token: Block, parameters: Record) -> Vector:
 
 
 @internal_kernel
-def compute_pair_odds(table: SlotTable, tokens: RecordArray, pair: Block) -> Vector:
-    """Return the odds that each pair's token belongs to its slot rather than to a new candidate.
+def compute_pair_odds(slot: Block, token: Block, parameters: Record) -> Vector:
+    """Return the odds that each token belongs to its lane's slot rather than to a new candidate.
 
     The position has a Student t density with 4 degrees of freedom, whose tails allow for outliers.
     """
-    parameters = table.parameters[0]
-    token = load_fields(tokens, pair.token_row, "x_m", "class_ratios")
-    slot = load_fields(table.slots, pair.slot_index, "estimate", "covariance")
     x_m, y_m = predict_position(slot, token)
     xx = token.xx_m2 + slot.covariance[ENTRY[X, X]] + slot.bias_variance_m2
     xy = token.xy_m2 + slot.covariance[ENTRY[X, Y]]

@@ -1,6 +1,6 @@
 """The motion filter of a slot: five interacting Kalman filters, one per kind of motion.
 
-docs/internals/fusion.md has the equations, and tests/support/fusion/reference_filter.py has them in
+docs/design/fusion.md has the equations, and tests/support/fusion/reference_filter.py has them in
 plain NumPy.
 """
 
@@ -46,9 +46,10 @@ from polefuse.fusion.slots import (
     count_frames,
 )
 from polefuse.jit import internal_kernel
+from polefuse.simd.arrays import store_vector
 from polefuse.simd.blocks import Block, allocate_records, allocate_rows, slice_columns, view_columns
 from polefuse.simd.functions import compute_angle, compute_direction, compute_exp, compute_log
-from polefuse.simd.vectors import Mask, Value, Vector, convert_to_floats, select_lanes
+from polefuse.simd.vectors import LANE_COUNT, Mask, Value, Vector, convert_to_floats, select_lanes
 
 UNKNOWN_HEADING_VARIANCE: Final = 3.0
 # Above this variance the heading says too little about the direction of travel to linearize.
@@ -72,8 +73,11 @@ _MAX_FORWARD_SPEED_M_S: Final = 2.0
 # first speed, nor at the second one for _MAX_REVERSING_DISTANCE_M.
 _MAX_REVERSING_SPEEDS_M_S: Final = (3.0, 1.0)
 _MAX_REVERSING_DISTANCE_M: Final = 10.0
+# Nor does it reverse without a stop. The filter's overshoot at one is shorter than this.
+_MAX_OVERSHOOT_M: Final = 1.5
+_MAX_STOPPED_SPEED_M_S: Final = 0.6
 # The direction_evidence of a vehicle that has driven forwards. Measured headings do not change it.
-_DRIVEN_DIRECTION_EVIDENCE: Final = 4.0
+DRIVEN_DIRECTION_EVIDENCE: Final = 4.0
 # Without measured headings, a slower vehicle faces away from a point that trails it by this far.
 TRAILING_DISTANCE_M: Final = 3.0
 # A longer prediction may overshoot a stop, and would pull that point past the true position.
@@ -102,8 +106,8 @@ def project_variance(slot: Record | Block, first: int, x: Value, y: Value) -> Va
 def initialize_modes(table: SlotTable, slot_index: int, speed_scales: NDArray[np.float64]) -> None:
     """Start every mode from the slot's moments. speed_scales multiply the velocity variance."""
     slot, row = table.slots[slot_index], table.modes[slot_index]
-    for column in range(MODE_ROW_WIDTH):
-        row[column] = 0.0
+    for column in range(0, MODE_ROW_WIDTH, LANE_COUNT):
+        store_vector(row, column, 0.0)
     for mode in range(MODE_COUNT):
         gaussian = row[mode * GAUSSIAN_WIDTH :]
         for index in range(STATE_SIZE):
@@ -321,19 +325,39 @@ def _derive_heading(slot: Block, frame: int) -> tuple[Mask, Vector]:
 
 
 @internal_kernel
+def _limit_reversing(slot: Block, speed_m_s: Vector, variance: Vector) -> Mask:
+    """Update reversed_m, and return whether the vehicle has reversed further than it can.
+
+    A wrong heading can turn the axis through the course. The vehicle then seems to reverse without
+    having stopped, so moving forwards uses up all of the distance but _MAX_OVERSHOOT_M.
+    """
+    forward_m_s = select_lanes(slot.direction_evidence < 0, -speed_m_s, speed_m_s)
+    is_moving = speed_m_s**2 > _MAX_REVERSING_SPEEDS_M_S[1] ** 2 + 4 * variance
+    is_stopped = slot.state[VX] ** 2 + slot.state[VY] ** 2 < _MAX_STOPPED_SPEED_M_S**2
+    reversed_m = select_lanes(
+        forward_m_s > 0,
+        _MAX_REVERSING_DISTANCE_M - _MAX_OVERSHOOT_M,
+        slot.reversed_m - FRAME_PERIOD_S * forward_m_s,
+    )
+    slot.reversed_m = ~is_stopped * select_lanes(is_moving, reversed_m, slot.reversed_m)
+    return slot.reversed_m > _MAX_REVERSING_DISTANCE_M
+
+
+@internal_kernel
 def _apply_driving_direction(slot: Block, evidence: Vector, speed_m_s: Vector) -> Vector:
     """Return evidence, unless the vehicle's motion has shown which end is its front.
 
     speed_m_s is along the slot's axis. A seeded slot keeps the direction that was published.
     """
     magnitude = abs(slot.direction_evidence)
-    has_driven = magnitude >= _DRIVEN_DIRECTION_EVIDENCE
+    has_driven = magnitude >= DRIVEN_DIRECTION_EVIDENCE
     is_known = has_driven | (slot.seed_score > 0.5) & (magnitude > 1)
-    is_far = ~has_driven & (slot.travel_m > _MAX_REVERSING_DISTANCE_M)
-    limit_m_s = select_lanes(is_far, _MAX_REVERSING_SPEEDS_M_S[1], _MAX_REVERSING_SPEEDS_M_S[0])
     variance = slot.covariance[ENTRY[VX, VX]] + slot.covariance[ENTRY[VY, VY]]
+    is_far = ~has_driven & (slot.travel_m > _MAX_REVERSING_DISTANCE_M)
+    is_far |= has_driven & _limit_reversing(slot, speed_m_s, variance)
+    limit_m_s = select_lanes(is_far, _MAX_REVERSING_SPEEDS_M_S[1], _MAX_REVERSING_SPEEDS_M_S[0])
     is_driving = (speed_m_s**2 > limit_m_s**2 + 4 * variance) & (slot.has_heading > 0)
-    driven = select_lanes(speed_m_s < 0, -_DRIVEN_DIRECTION_EVIDENCE, _DRIVEN_DIRECTION_EVIDENCE)
+    driven = select_lanes(speed_m_s < 0, -DRIVEN_DIRECTION_EVIDENCE, DRIVEN_DIRECTION_EVIDENCE)
     evidence = select_lanes(is_known, slot.direction_evidence, evidence)
     return select_lanes(is_driving, driven, evidence)
 

@@ -3,13 +3,17 @@
 import math
 from typing import Final
 
+import numpy as np
+
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
+from polefuse.fusion.distant_slots import are_distinct_vehicles
 from polefuse.fusion.geometry import compress_value, rotate_vector
-from polefuse.fusion.grid import SlotGrid, find_neighbours
+from polefuse.fusion.grid import find_pairs
 from polefuse.fusion.links import count_shared_poles
 from polefuse.fusion.motion import TRAILING_DISTANCE_M
 from polefuse.fusion.pair_features import get_motor_probability
 from polefuse.fusion.slots import (
+    CONTEXT_DTYPE,
     ENTRY,
     VX,
     VY,
@@ -19,7 +23,22 @@ from polefuse.fusion.slots import (
     Y,
     count_frames,
 )
+from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
+from polefuse.simd.arrays import load_vector, store_vector
+from polefuse.simd.blocks import Block, load_fields, view_columns
+from polefuse.simd.lanes import find_largest_lane, get_lane
+from polefuse.simd.vectors import (
+    LANE_COUNT,
+    Mask,
+    Value,
+    Vector,
+    convert_to_floats,
+    find_lowest_bit,
+    get_lane_indices,
+    pack_mask,
+    select_lanes,
+)
 
 _NEIGHBOUR_RADIUS_M: Final = 8.0
 _MIN_EXISTENCE: Final = 0.05
@@ -34,38 +53,34 @@ _MIN_SPACING_WIDTHS: Final = 1.2
 _MIN_DISTANCE_EVIDENCE: Final = -8.0
 _IMAGE_PERIOD_FRAMES: Final = 6  # of the slowest sensor, with jitter
 _PARALLEL_SINE: Final = 0.25
+_CONTEXT_WIDTH: Final = CONTEXT_DTYPE.itemsize // 4
 
 
 @internal_kernel
-def _rank_slot(slot: Record) -> float:
-    return float(slot.estimate.existence + slot.support)
-
-
-@internal_kernel
-def _measure_body_distance(slot: Record, other: Record) -> float:
+def _measure_body_distance(slot: Block, other: Block) -> Vector:
     """Return the offset of slot's centre from other's, which is 1 on the edge of other's box."""
     offset_x, offset_y = slot.state[X] - other.state[X], slot.state[Y] - other.state[Y]
     along, across = rotate_vector(offset_x, offset_y, other.cosine, -other.sine)
     length_m, width_m = max(other.estimate.length_m, 0.1), max(other.estimate.width_m, 0.1)
-    is_concurrent = abs(count_frames(slot.alive_frame, other.alive_frame)) <= _IMAGE_PERIOD_FRAMES
-    if is_concurrent and other.has_heading == 0 and other.travel_m < TRAILING_DISTANCE_M:
-        # Both are reported, and the box's orientation is unknown: use its inscribed circle.
-        return float(2 * math.sqrt(along**2 + across**2) / width_m)
-    return float(2 * max(abs(along) / length_m, abs(across) / width_m))
+    age = count_frames(slot.alive_frame, other.alive_frame)
+    # Both are reported, and the box's orientation is unknown: use its inscribed circle.
+    is_circle = (age <= _IMAGE_PERIOD_FRAMES) & (age >= -_IMAGE_PERIOD_FRAMES)
+    is_circle &= (other.has_heading == 0) & (other.travel_m < TRAILING_DISTANCE_M)
+    offset_m = max(abs(along) * width_m / length_m, abs(across))
+    return 2 * select_lanes(is_circle, math.sqrt(along**2 + across**2), offset_m) / width_m
 
 
 @internal_kernel
-def _is_duplicate_vehicle(slot: Record, other: Record) -> bool:
+def _is_duplicate_vehicle(slot: Block, other: Block, body_distance: Vector) -> Mask:
     """Return whether slot lies where no vehicle other than the stronger slot can be."""
-    probability: float = get_motor_probability(slot.estimate) * get_motor_probability(
-        other.estimate
-    )
-    limit = _MAX_DUPLICATE_BODY_DISTANCE * math.sqrt(probability * other.estimate.existence)
-    return probability > _MIN_DUPLICATE_PROBABILITY and _measure_body_distance(slot, other) < limit
+    probability = get_motor_probability(slot.estimate) * get_motor_probability(other.estimate)
+    squared_limit = _MAX_DUPLICATE_BODY_DISTANCE**2 * probability * other.estimate.existence
+    is_inside = (probability > _MIN_DUPLICATE_PROBABILITY) & (body_distance**2 < squared_limit)
+    return is_inside & ~are_distinct_vehicles(slot, other)
 
 
 @internal_kernel
-def _compute_similarity(slot: Record, other: Record) -> float:
+def _compute_similarity(slot: Record | Block, other: Record | Block) -> Value:
     """Return the probability that both slots have the same class."""
     similarity = 0.0
     for index in range(CLASS_COUNT):
@@ -116,49 +131,105 @@ def _check_duplicate(table: SlotTable, index: int, primary_index: int) -> None:
 
 
 @internal_kernel
-def _describe_neighbour(context: Record, slot: Record, other: Record, distance_m2: float) -> float:
-    """Add other to the slot's inputs, and return how much it resembles a duplicate, in [0, 1]."""
-    similarity, existence = _compute_similarity(slot, other), other.estimate.existence
+def _describe_neighbour(
+    context: Block, slot: Block, other: Block, existence: Vector, distances: tuple[Vector, Vector]
+) -> Vector:
+    """Add other to the slot's inputs, and return how much it resembles a duplicate, in [0, 2]."""
+    similarity, (distance_m2, body_distance) = _compute_similarity(slot, other), distances
     context.crowding += existence * similarity / (2 + distance_m2 / 8)
-    overlap = existence * max(0.0, 2 - _measure_body_distance(slot, other))
-    context.body_overlap = max(context.body_overlap, overlap)
+    context.body_overlap = max(context.body_overlap, existence * max(0.0, 2 - body_distance))
     # Nearly parallel vehicles are usually exactly parallel, whatever the road's direction.
     cosine, sine = rotate_vector(other.cosine, other.sine, slot.cosine, -slot.sine)
-    if abs(sine) < _PARALLEL_SINE:
-        weight = existence * (1 - other.estimate.class_probabilities[PEDESTRIAN])
-        weight /= 1 + other.heading_variance / 0.003
-        context.flow_weight += weight / 2
-        context.flow_heading += 10 * weight * sine * math.copysign(1.0, cosine)
-    spread_m2 = (
-        1 + 2 * slot.bias_variance_m2 + slot.covariance[ENTRY[X, X]] + slot.covariance[ENTRY[Y, Y]]
-    )
-    return float(existence * (1 + 3 * similarity) / 4 / (1 + distance_m2 / spread_m2))
+    weight = existence * (1 - other.estimate.class_probabilities[PEDESTRIAN])
+    weight *= (abs(sine) < _PARALLEL_SINE) / (1 + other.heading_variance / 0.003)
+    context.flow_weight += weight / 2
+    context.flow_heading += 10 * weight * select_lanes(cosine < 0, -sine, sine)
+    spread_m2 = 1 + 2 * slot.bias_variance_m2
+    spread_m2 += slot.covariance[ENTRY[X, X]] + slot.covariance[ENTRY[Y, Y]]
+    return existence * (1 + 3 * similarity) * spread_m2 / (2 * (spread_m2 + distance_m2))
 
 
 @internal_kernel
-def relate_slot(context: Record, table: SlotTable, grid: SlotGrid, index: int) -> None:
-    """Describe the surroundings of slot index in context, and remove it if it is a duplicate."""
-    slots, slot = table.slots, table.slots[index]
-    x_m, y_m = slot.state[X], slot.state[Y]
-    nearest_index, primary_index, largest_proximity = index, index, 0.0
-    for neighbour in range(find_neighbours(grid, x_m, y_m, _NEIGHBOUR_RADIUS_M, _MIN_EXISTENCE)):
-        other_index = grid.neighbours[neighbour]
-        other = slots[other_index]
-        if other_index == index or not other.is_active:
-            continue
-        distance_m2 = (other.state[X] - x_m) ** 2 + (other.state[Y] - y_m) ** 2
-        proximity = 2 * _describe_neighbour(context, slot, other, distance_m2)
-        if _rank_slot(other) >= _rank_slot(slot):
-            if proximity > context.stronger_proximity and distance_m2 < _DUPLICATE_RADIUS_M**2:
-                primary_index = other_index
-            context.stronger_proximity = max(context.stronger_proximity, proximity)
-            slot.is_active &= not _is_duplicate_vehicle(slot, other)
-        else:
-            context.weaker_proximity = max(context.weaker_proximity, proximity)
-        if proximity > largest_proximity and distance_m2 < _DUPLICATE_RADIUS_M**2:
-            nearest_index, largest_proximity = other_index, proximity
-    if nearest_index != index:
-        context.shared_pole_count = count_shared_poles(table, index, nearest_index) / 2
-    if primary_index != index and slot.is_active and not table.parameters[0].reads_detections:
-        _check_duplicate(table, index, primary_index)
-        context.duplicate_evidence = compress_value(slot.duplicate_evidence) / 4
+def _tabulate_neighbours(workspace: Workspace, slot: Block, indices: Vector, count: int) -> Vector:
+    """Write each lane's neighbours to a column of nearby_pairs.token_keys, and count them."""
+    grid, pairs = workspace.grid, workspace.nearby_pairs
+    circles = slot.state[X], slot.state[Y], convert_to_floats(_NEIGHBOUR_RADIUS_M)
+    counts, own_indices = pairs.sensor_rows[:LANE_COUNT], pairs.sensor_rows[LANE_COUNT:]
+    store_vector(counts, 0, 0)
+    store_vector(own_indices, 0, indices)
+    for code in pairs.codes[: find_pairs(grid, circles, count, _MIN_EXISTENCE, pairs.codes)]:
+        index, lane = code // LANE_COUNT, code & LANE_COUNT - 1
+        pairs.token_keys[np.uint64(counts[lane] * LANE_COUNT + lane)] = index
+        counts[lane] += (index != own_indices[lane]) & workspace.table.slots[
+            np.uint64(index)
+        ].is_active
+    return load_vector(counts, 0)
+
+
+@internal_kernel
+def _compare_neighbours(
+    context: Block, slot: Block, indices: Vector, workspace: Workspace, count: int
+) -> tuple[Vector, Vector, Mask]:
+    """Return the slot that most resembles a duplicate, the stronger one that does, and whether
+    the slot lies inside a stronger vehicle. A lane without such a slot has its own index.
+    """
+    counts = _tabulate_neighbours(workspace, slot, indices, count)
+    nearest_indices, primary_indices, is_inside = indices, indices, indices < 0
+    rank, largest_proximity = slot.estimate.existence + slot.support, 0.0
+    for position in range(find_largest_lane(counts)):
+        is_used = position < counts
+        other_indices = load_vector(workspace.nearby_pairs.token_keys, position * LANE_COUNT)
+        other_indices = select_lanes(is_used, other_indices, indices)
+        other = load_fields(workspace.table.slots, other_indices, "update_frame", "travel_m")
+        distance_m2 = (other.state[X] - slot.state[X]) ** 2 + (other.state[Y] - slot.state[Y]) ** 2
+        distances = distance_m2, _measure_body_distance(slot, other)
+        existence, is_close = (
+            is_used * other.estimate.existence,
+            distance_m2 < _DUPLICATE_RADIUS_M**2,
+        )
+        proximity = _describe_neighbour(context, slot, other, existence, distances)
+        is_nearest = is_close & (proximity > largest_proximity)
+        nearest_indices = select_lanes(is_nearest, other_indices, nearest_indices)
+        largest_proximity = select_lanes(is_nearest, proximity, largest_proximity)
+        other_rank = other.estimate.existence + other.support
+        is_stronger = is_used & (other_rank >= rank)
+        is_primary = is_stronger & is_close & (proximity > context.stronger_proximity)
+        primary_indices = select_lanes(is_primary, other_indices, primary_indices)
+        context.stronger_proximity = max(context.stronger_proximity, is_stronger * proximity)
+        context.weaker_proximity = max(context.weaker_proximity, ~is_stronger * proximity)
+        # Of two slots with one rank, the later one stays.
+        is_stronger &= (other_rank > rank) | (other_indices > indices)
+        is_inside |= is_stronger & _is_duplicate_vehicle(slot, other, distances[1])
+    return nearest_indices, primary_indices, is_inside
+
+
+@internal_kernel
+def relate_slots(
+    context: Block, slot: Block, indices: Vector, workspace: Workspace, count: int
+) -> None:
+    """Describe the surroundings of the first count slots in context, and remove duplicates."""
+    table, lanes = workspace.table, get_lane_indices()
+    nearest, primaries, is_inside = _compare_neighbours(context, slot, indices, workspace, count)
+    lane_mask = pack_mask((nearest != indices) | is_inside)
+    while lane_mask:
+        lane = find_lowest_bit(lane_mask)
+        lane_mask &= lane_mask - 1
+        index, nearest_index = get_lane(indices, lane), get_lane(nearest, lane)
+        record, primary_index = table.slots[index], get_lane(primaries, lane)
+        record.is_active &= not pack_mask(is_inside) >> lane & 1
+        if nearest_index != index:
+            shared_count = count_shared_poles(table, index, nearest_index)
+            context.shared_pole_count += (lanes == lane) * shared_count / 2
+        is_pair = (
+            primary_index != index and record.is_active and table.slots[primary_index].is_active
+        )
+        if is_pair and not table.parameters[0].reads_detections:
+            _check_duplicate(table, index, primary_index)
+            context.duplicate_evidence += (lanes == lane) * record.duplicate_evidence
+    context.duplicate_evidence = compress_value(context.duplicate_evidence) / 4
+    # A padding lane must compute the same values as the lane that it copies.
+    for column in range(_CONTEXT_WIDTH * (count < LANE_COUNT)):
+        values = view_columns(context)[column]
+        view_columns(context)[column] = select_lanes(
+            lanes < count, values, get_lane(values, count - 1)
+        )

@@ -118,7 +118,8 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     false_alarm_cost: Positive = 2.5
 
     # The frames between two estimates of a slot that is near no hazard. See deferral.py.
-    clutter_period_frames: Positive = 16.0
+    clutter_period_frames: Positive = 48.0
+    doubtful_period_frames: Positive = 6.0
     resting_period_frames: Positive = 3.0
     # 2 saves about an eighth of fusion's CPU time, and suits a server that lacks it. It is off
     # because it costs 0.3 points of accuracy on the field world. See journal/fusion-cpu.md.
@@ -183,6 +184,7 @@ def _derive_filter_defaults(bundle: ModelBundle) -> dict[str, float]:
         # The slot network reads a detection's log-odds, and not their ratio to the prior.
         defaults |= {"objectness_offset": bundle.object_log_odds, "reads_detections": True}
         defaults["resting_period_frames"] = 2.0  # only positions may show a start
+        defaults["clutter_period_frames"] = 16.0
         defaults["position_correlation_s"] = 0.1  # noise_scale.py absorbs a longer one
         defaults["false_alarm_cost"] = 2.8  # the geometry does not know how rare collisions are
     return defaults

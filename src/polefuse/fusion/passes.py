@@ -10,21 +10,24 @@ from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.alarms import set_alarms
-from polefuse.fusion.association import associate_pole
+from polefuse.fusion.assignment import MAX_GROUP_POLES
+from polefuse.fusion.association import associate_poles
 from polefuse.fusion.crowds import mark_crowds
+from polefuse.fusion.distant_areas import add_distant_objects
+from polefuse.fusion.distant_slots import score_distant_slots
 from polefuse.fusion.estimates import estimate_block
 from polefuse.fusion.hazards import list_pairs, score_pairs
 from polefuse.fusion.interface import Coverage, FusedFrame
 from polefuse.fusion.lifecycle import advance_slots
 from polefuse.fusion.links import prefetch_links
-from polefuse.fusion.misses import describe_misses, select_due_slots
-from polefuse.fusion.neighbours import relate_slot
+from polefuse.fusion.misses import select_due_slots, tabulate_coverage
 from polefuse.fusion.noise_floor import apply_noise_floor, update_noise_floor
 from polefuse.fusion.noise_scale import apply_noise_scale
 from polefuse.fusion.overlap import ERROR_SAMPLES
 from polefuse.fusion.pair_features import PAIR_FEATURE_DTYPE
 from polefuse.fusion.pair_history import PAIR_DTYPE
 from polefuse.fusion.publication import (
+    MIN_OBJECT_SCORE,
     build_hazard_table,
     build_object_table,
     list_result_tokens,
@@ -33,55 +36,74 @@ from polefuse.fusion.publication import (
 )
 from polefuse.fusion.slots import RecordArray
 from polefuse.fusion.third_steps import correct_steps, record_steps
-from polefuse.fusion.tokens import NO_TRACK, Batch, convert_block, sort_tokens
+from polefuse.fusion.tokens import (
+    NO_TRACK,
+    Batch,
+    convert_block,
+    index_batch,
+    prefetch_measurements,
+    sort_tokens,
+)
 from polefuse.fusion.update import sum_block
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import inline_kernel, internal_kernel, kernel
 from polefuse.simd.arrays import prefetch_rows
-from polefuse.simd.blocks import clear_record
+from polefuse.simd.lanes import load_mask
 from polefuse.simd.reference import Reference
-from polefuse.simd.vectors import LANE_COUNT
+from polefuse.simd.vectors import LANE_COUNT, pack_mask
 
 
 @internal_kernel
-def _associate_detections(workspace: Workspace, pole_row: int) -> None:
-    """Associate one pole's tokens, whose noise and image rate the bundle does not know."""
+def _prepare_detections(
+    workspace: Workspace, pole_row: int, tokens: RecordArray, coverage: Coverage
+) -> None:
+    """Prepare one pole's tokens, whose noise and image rate the bundle does not know."""
     table, pole = workspace.table, workspace.poles[pole_row]
-    tokens = workspace.tokens[pole.token_start : pole.token_end if pole.weight > 0 else 0]
+    pole.alive_mask = 0
+    for first in range(0, TOKENS_PER_POLE, LANE_COUNT):
+        pole.alive_mask |= pack_mask(load_mask(coverage.is_token_alive[pole_row], first)) << first
     for token in tokens:
         apply_noise_floor(pole, token)
         apply_noise_scale(pole, token, table.parameters[0])
     correct_steps(workspace.step_histories[pole_row], table, workspace.grid, tokens)
-    associate_pole(workspace, pole)
-    record_steps(workspace.step_histories[pole_row], table, tokens)
-    for token in tokens:
-        update_noise_floor(table, pole, token)
 
 
 @internal_kernel
-def _measure_poles(workspace: Workspace, batch: Batch, token_lags_s: NDArray[np.float32]) -> None:
+def _learn_from_detections(workspace: Workspace, pole_row: int, tokens: RecordArray) -> None:
+    record_steps(workspace.step_histories[pole_row], workspace.table, tokens)
+    for token in tokens:
+        update_noise_floor(workspace.table, workspace.poles[pole_row], token)
+
+
+@internal_kernel
+def _measure_poles(
+    workspace: Workspace, batch: Batch, token_lags_s: NDArray[np.float32], coverage: Coverage
+) -> None:
     poles, tokens, rows = workspace.poles, workspace.tokens, workspace.indices
-    count = sort_tokens(poles, batch, workspace.batch_rows, workspace.sort_keys)
-    converted_count = assigned_count = summed_count = 0
-    for pole_row in range(len(poles) + 1):
-        # Only whole blocks of earlier poles are summed, whose sensor tracks have been prefetched.
-        ready_count = assigned_count
-        if pole_row < len(poles):
-            ready_count -= LANE_COUNT - 1
-            pole = poles[pole_row]
-            while converted_count < pole.token_end:
-                convert_block(poles, batch, workspace.batch_rows[:count], converted_count, tokens)
-                converted_count += LANE_COUNT
-            for token in tokens[pole.token_start : pole.token_end]:
-                token.age_s += token_lags_s[pole.batch_rows[token.index]]
-            if workspace.table.parameters[0].reads_detections:
-                _associate_detections(workspace, pole_row)
-            else:
-                associate_pole(workspace, pole)
-            for row in range(pole.token_start, pole.token_end):
-                rows[assigned_count] = row
-                assigned_count += tokens[row].track_row != NO_TRACK
-        while summed_count < ready_count:
+    reads_detections = workspace.table.parameters[0].reads_detections > 0
+    end = assigned_count = summed_count = 0
+    step = 1 if reads_detections else MAX_GROUP_POLES
+    for first_row in range(0, len(poles), step):
+        group, start = poles[first_row : first_row + step], end
+        prefetch_rows(poles, first_row + step, step)
+        end = sort_tokens(group, batch[2], start, workspace.batch_rows, workspace.sort_keys)
+        for row in range(start, end, LANE_COUNT):
+            prefetch_measurements(batch[2], row + end - start, LANE_COUNT)
+            convert_block(poles, batch, token_lags_s, workspace.batch_rows[:end], row, tokens)
+        detections = tokens[start : end if group[0].weight > 0 else 0]
+        if reads_detections:
+            _prepare_detections(workspace, first_row, detections, coverage)
+        associate_poles(workspace, group)
+        if reads_detections:
+            _learn_from_detections(workspace, first_row, detections)
+        for row in range(first_row, first_row + len(group)):
+            tabulate_coverage(workspace, row, coverage)
+        for row in range(start, end):
+            rows[np.uint64(assigned_count)] = row
+            assigned_count += tokens[np.uint64(row)].track_row != NO_TRACK
+        # Only the last block of the frame may be partial.
+        min_count = LANE_COUNT if first_row + step < len(poles) else 1
+        while assigned_count - summed_count >= min_count:
             sum_block(workspace, rows[summed_count:assigned_count][:LANE_COUNT])
             summed_count += LANE_COUNT
 
@@ -116,39 +138,32 @@ def measure_batch(
     """Advance the slots, and add the batch's tokens to their sums. Return as advance_slots does."""
     workspace = reference.value
     _validate_batch(len(workspace.poles), batch, coverage, len(view_ages_s))
-    frame_count = advance_slots(reference, frame, frame_count)
-    prefetch_rows(workspace.poles, 0, len(workspace.poles))
     for row, pole in enumerate(workspace.poles):
         pole.view_age_s = pole.latency_s + view_ages_s[row]
-        workspace.pole_weights[row], pole.alive_mask = pole.weight, 0
-        for index in range(TOKENS_PER_POLE * workspace.table.parameters[0].reads_detections):
-            pole.alive_mask |= np.int64(coverage.is_token_alive[row, index]) << index
-    _measure_poles(workspace, batch, token_lags_s)
+        workspace.pole_weights[row] = pole.weight
+    index_batch(workspace.poles, *batch)
+    frame_count = advance_slots(reference, frame, frame_count)
+    _measure_poles(workspace, batch, token_lags_s, coverage)
     return frame_count
 
 
 @internal_kernel
-def _estimate_due_slots(workspace: Workspace, coverage: Coverage, frame_count: int) -> None:
-    table, indices = workspace.table, workspace.indices[: select_due_slots(workspace, coverage)]
+def _estimate_due_slots(workspace: Workspace, frame_count: int) -> None:
+    table, indices = workspace.table, workspace.indices[: select_due_slots(workspace)]
     for start in range(0, len(indices), LANE_COUNT):
-        for lane, index in enumerate(indices[start : start + LANE_COUNT]):
-            prefetch_rows(table.modes, index, 1)
-            clear_record(workspace.contexts[lane])
-            describe_misses(workspace.contexts[lane], workspace, np.int64(index).item(), coverage)
+        for index in indices[start + LANE_COUNT : start + 2 * LANE_COUNT]:
+            prefetch_rows(table.slots, index, 1)
+            prefetch_links(table.links, index)
             prefetch_rows(table.sums, index, 1)
+            prefetch_rows(table.modes, index, 1)
             prefetch_rows(workspace.memories, index, 1)
-        for lane, index in enumerate(indices[start : start + LANE_COUNT]):
-            later_index = indices[min(start + lane + LANE_COUNT, len(indices) - 1)]
-            prefetch_rows(table.slots, later_index, 1)
-            prefetch_links(table.links, later_index)
-            relate_slot(workspace.contexts[lane], table, workspace.grid, np.int64(index).item())
         estimate_block(workspace, indices[start : start + LANE_COUNT], frame_count)
 
 
 @kernel
-def estimate_slots(reference: Reference, coverage: Coverage, frame_count: int) -> None:
+def estimate_slots(reference: Reference, frame_count: int) -> None:
     """Apply the sums of the slots that are due, and update their estimates."""
-    _estimate_due_slots(reference.value, coverage, frame_count)
+    _estimate_due_slots(reference.value, frame_count)
 
 
 @inline_kernel
@@ -174,13 +189,16 @@ def publish_frame(
     workspace = reference.value
     table, poles, centres_xy_m = workspace.table, workspace.poles, workspace.grid.centres_xy_m
     slots, result_count = table.slots[: table.counters[0].slot_limit], len(workspace.own_pole_rows)
-    offsets, members = select_objects(slots, centres_xy_m, result_count)
+    score_distant_slots(table, centres_xy_m)
+    indices = workspace.publishable_indices[: table.counters[0].publishable_count]
+    nearby = select_objects(slots, indices, centres_xy_m, result_count)  # only these form hazards
+    offsets, members = add_distant_objects(table.distant_areas, slots, MIN_OBJECT_SCORE, *nearby)
     objects = build_object_table(table, offsets, members, centres_xy_m)
     is_incomplete = np.empty(result_count, np.bool_)
     for row in range(result_count):
         is_incomplete[row] = table.refused_birth_counts[row] > 0
     mark_crowds(objects, is_incomplete)
-    pairs = _collect_pairs(slots, offsets, members, workspace.pairs)
+    pairs = _collect_pairs(slots, nearby[0], nearby[1], workspace.pairs)
     features = np.empty(len(pairs) * (len(workspace.recording.features) > 0), PAIR_FEATURE_DTYPE)
     count = score_pairs(table, previous_pairs, pairs, ERROR_SAMPLES, workspace.networks, features)
     set_alarms(table, poles, objects, pairs)

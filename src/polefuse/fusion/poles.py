@@ -9,6 +9,7 @@ from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.interface import NO_SLOT, Coverage
 from polefuse.fusion.slots import SENSORS_PER_POLE, Record, RecordArray
 from polefuse.jit import internal_kernel
+from polefuse.simd.vectors import Value, convert_to_int32, select_lanes
 
 BEARING_BIN_COUNT: Final = 32
 
@@ -17,6 +18,7 @@ POLE_DTYPE: Final = np.dtype(
         ("sent_mask", np.int64),  # bit i is set if this frame's batch has token index i
         ("alive_mask", np.int64),  # this frame's Coverage.is_token_alive; 0 for feature tokens
         *((name, np.int64) for name in ("intersection_row", "token_start", "token_end")),
+        ("radar_share", np.float32),  # of its recent tokens
         ("weight", np.float32),
         # The estimated pose.
         *((name, np.float32) for name in ("x_m", "y_m", "heading_rad", "cosine", "sine")),
@@ -29,7 +31,6 @@ POLE_DTYPE: Final = np.dtype(
         ("log_error_rate", np.float32),
         ("view_age_s", np.float32),  # the reported age of this frame's view, plus latency_s
         ("latency_s", np.float32),  # that the pole does not report
-        ("radar_share", np.float32),  # of its recent tokens
         # The share of its tokens that do not continue an earlier one, and its excess (CUSUM).
         *((name, np.float32) for name in ("anomaly_rate", "anomaly_excess")),
         ("configured_heading_rad", np.float32),
@@ -40,12 +41,23 @@ POLE_DTYPE: Final = np.dtype(
         # By sensor. See noise_scale.py.
         ("log_noise_scales", np.float32, SENSORS_PER_POLE),
         ("noise_sample_counts", np.float32, SENSORS_PER_POLE),
-        ("visibilities", np.float32, BEARING_BIN_COUNT),  # see get_visibility
+        ("visibilities", np.float32, BEARING_BIN_COUNT),  # P(a bearing is in the camera's field)
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set
         # The slot that last fused each token index, or NO_SLOT. It may have been reused since.
         ("slot_indices", np.int32, TOKENS_PER_POLE),
     ],
     align=True,
+)
+# What misses.py reads of a pole in one frame, in half a cache line.
+OBSERVER_DTYPE: Final = np.dtype(
+    [
+        *((name, np.float32) for name in ("x_m", "y_m")),
+        *((name, np.float32) for name in ("radar_cosine", "radar_sine")),  # 0 without a radar
+        ("weight", np.float32),
+        ("sending_weight", np.float32),  # 0 unless the batch has a token of it
+        ("new_coverage", np.float32),  # Coverage.new_candidates
+        ("own_index", np.int32),  # its flat index in Workspace.own_pole_rows
+    ]
 )
 
 
@@ -59,17 +71,11 @@ def create_poles(layout: SectorLayout) -> RecordArray:
 
 
 @internal_kernel
-def find_bearing_bin(offset_x_m: float, offset_y_m: float) -> int:
+def find_bearing_bin(offset_x_m: Value, offset_y_m: Value) -> Value:
     """Return the bin of a direction in sector axes. Bins are 8 to 14 degrees wide."""
     ratio = offset_x_m / (abs(offset_x_m) + abs(offset_y_m) + 1e-6)
-    turns = (1 - ratio) / 4 if offset_y_m >= 0 else (3 + ratio) / 4
-    return int(turns * BEARING_BIN_COUNT) & BEARING_BIN_COUNT - 1
-
-
-@internal_kernel
-def get_visibility(pole: Record, offset_x_m: float, offset_y_m: float) -> float:
-    """Return the probability that the point at this offset from pole is in its camera's field."""
-    return float(pole.visibilities[find_bearing_bin(offset_x_m, offset_y_m)])
+    turns = select_lanes(offset_y_m >= 0, 1 - ratio, 3 + ratio) / 4
+    return convert_to_int32(turns * BEARING_BIN_COUNT) & BEARING_BIN_COUNT - 1
 
 
 @internal_kernel

@@ -9,7 +9,13 @@ from numpy.typing import NDArray
 from polefuse.constants import CLASS_COUNT, CYCLIST, PEDESTRIAN, SCORED_RADIUS_M
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.slots import NO_CLASS, Record, RecordArray, SlotTable
+from polefuse.fusion.slots import (
+    NO_CLASS,
+    Record,
+    RecordArray,
+    SlotTable,
+    prefetch_estimate,
+)
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.tables import (
     NO_ALTERNATIVE_CLASS,
@@ -33,14 +39,18 @@ _NO_ROW: Final = -1
 
 @kernel
 def select_objects(
-    slots: RecordArray, centres_xy_m: NDArray[np.float32], result_count: int
+    slots: RecordArray,
+    indices: NDArray[np.int32],
+    centres_xy_m: NDArray[np.float32],
+    result_count: int,
 ) -> tuple[NDArray[np.int64], NDArray[np.int32]]:
     """Return the offsets and slot indices of all results. Close intersections share objects."""
-    candidates, candidate_count = np.empty(len(slots), np.int32), 0
-    columns = np.empty((3, len(slots) + LANE_COUNT), np.float32)
+    candidates, candidate_count = np.empty(len(indices), np.int32), 0
+    columns = np.empty((3, len(indices) + LANE_COUNT), np.float32)
     x_m, y_m, radii_m = columns[0], columns[1], columns[2]
-    for index, slot in enumerate(slots):
-        end = np.uint64(candidate_count)
+    for position, index in enumerate(indices):
+        prefetch_estimate(slots, indices[np.uint64(min(position + LANE_COUNT, len(indices) - 1))])
+        slot, end = slots[np.uint64(index)], np.uint64(candidate_count)
         candidates[end], x_m[end], y_m[end] = index, slot.estimate.x_m, slot.estimate.y_m
         diagonal_m = math.sqrt(slot.estimate.length_m**2 + slot.estimate.width_m**2)
         radii_m[end] = max(PUBLISHED_RADIUS_M, SCORED_RADIUS_M + diagonal_m / 2)
@@ -80,16 +90,16 @@ def _discount_score(estimate: Record, distance_m: float) -> float:
 def _find_alternative_class(slot: Record, reads_detections: bool) -> int:
     """Return the class that the slot may hide, or its second class if that is probable enough."""
     estimate, alternative_index = slot.estimate, NO_ALTERNATIVE_CLASS
-    is_slow = math.hypot(estimate.vx_m_s, estimate.vy_m_s) < _MAX_WALKING_SPEED_M_S
+    is_slow = estimate.vx_m_s**2 + estimate.vy_m_s**2 < _MAX_WALKING_SPEED_M_S**2
     if reads_detections and estimate.class_index == CYCLIST and is_slow:
         return PEDESTRIAN  # A detector cannot tell a rider from a person beside the bicycle.
     probability = _MIN_ALTERNATIVE_PROBABILITY
     for index in range(CLASS_COUNT):
         if index != estimate.class_index and estimate.class_probabilities[index] > probability:
             alternative_index, probability = index, estimate.class_probabilities[index]
-    return (
-        alternative_index if slot.hidden_class_index == NO_CLASS else int(slot.hidden_class_index)
-    )
+    if reads_detections and slot.hidden_class_index != NO_CLASS:
+        return int(slot.hidden_class_index)
+    return alternative_index
 
 
 @internal_kernel
@@ -102,8 +112,11 @@ def _fill_objects(
     slots, parameters = table.slots, table.parameters[0]
     scale, floor_m2 = parameters.published_covariance_scale, parameters.published_variance_floor_m2
     for intersection_row in range(len(objects.offsets) - 1):
-        for row in range(objects.offsets[intersection_row], objects.offsets[intersection_row + 1]):
-            slot = slots[slot_indices[row]]
+        start, end = objects.offsets[intersection_row], objects.offsets[intersection_row + 1]
+        for row in range(np.uint64(start), np.uint64(end)):
+            later_row = min(row + np.uint64(LANE_COUNT), np.uint64(len(slot_indices) - 1))
+            prefetch_estimate(slots, slot_indices[later_row])
+            slot = slots[np.uint64(slot_indices[row])]
             estimate = slot.estimate
             objects.object_ids[row] = slot.object_id
             objects.scores[row] = _discount_score(estimate, parameters.published_score_distance_m)
@@ -111,9 +124,9 @@ def _fill_objects(
             objects.alternative_class_indices[row] = _find_alternative_class(
                 slot, parameters.reads_detections != 0
             )
-            has_duplicate = slot.duplicate_index != NO_SLOT
-            duplicate_id = np.int64(slots[max(slot.duplicate_index, 0)].object_id)
-            objects.duplicate_ids[row] = duplicate_id if has_duplicate else NO_DUPLICATE
+            objects.duplicate_ids[row] = NO_DUPLICATE
+            if parameters.reads_detections and slot.duplicate_index != NO_SLOT:
+                objects.duplicate_ids[row] = slots[slot.duplicate_index].object_id
             objects.position_xy_m[row, 0] = estimate.x_m - centres_xy_m[0, intersection_row]
             objects.position_xy_m[row, 1] = estimate.y_m - centres_xy_m[1, intersection_row]
             objects.velocity_xy_m_s[row, 0] = estimate.vx_m_s

@@ -41,6 +41,18 @@ _MAX_RETAINED_AGE_FRAMES: Final = 3
 _SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes, bytes, bytes])
 
 
+def split_snapshot(snapshot: bytes) -> tuple[bytes, bytes]:
+    """Return a valid snapshot without the sensors' statistics of existence, and those."""
+    *parts, statistics, histories = _SNAPSHOT_DECODER.decode(snapshot)
+    return msgspec.msgpack.encode((*parts, b"", histories)), statistics
+
+
+def join_snapshot(remainder: bytes, statistics: bytes) -> bytes:
+    """Invert split_snapshot. Raise msgspec.DecodeError if remainder is malformed."""
+    *parts, _, histories = _SNAPSHOT_DECODER.decode(remainder)
+    return msgspec.msgpack.encode((*parts, statistics, histories))
+
+
 def _assume_complete_uploads(pole_count: int, pole_rows: NDArray[np.int64]) -> Coverage:
     has_upload = np.isin(np.arange(pole_count), pole_rows).astype(np.float32)
     absent_tokens = np.repeat(has_upload, TOKENS_PER_POLE).reshape(pole_count, TOKENS_PER_POLE)
@@ -82,6 +94,7 @@ class SectorFusion:
             self.slot_count * self._reads_detections,
             read_existence_parameters(sections.get("existence", {})),
         )
+        self._existence_reference = create_reference(self.existence)
         priors = sections.get("calibration", {})
         self.calibration = SectorCalibration(
             layout, priors, workspace.poles, self._reference, self.origin_xy_m
@@ -89,6 +102,7 @@ class SectorFusion:
         self.pairs: RecordArray = np.zeros(0, PAIR_DTYPE)
         self.pair_features: RecordArray = np.zeros(0, PAIR_FEATURE_DTYPE)
         self._pair_frame = -1
+        self._has_started = False  # whether any frame has had uploads or slots
         self.box_corrector: BoxCorrector | None = None
         self._sensors: LearnedSensors | None = None
         if parameters[0]["reads_detections"]:
@@ -114,6 +128,15 @@ class SectorFusion:
     def refused_birth_count(self) -> int:
         """The number of unexplained tokens so far that found every slot in use."""
         return int(self._counters["refused_birth_count"])
+
+    def list_working_arrays(self) -> list[RecordArray]:
+        """Return the parts of the large arrays that a frame with usual traffic writes."""
+        table, workspace = self.table, self._workspace
+        pools = table.slots, table.links, table.sensor_tracks, table.modes, table.sums
+        pools_of_workspace = workspace.memories, workspace.tokens, self.existence.views
+        # About a third of the slots and of the tokens are in use, and the lowest indices first.
+        used = [array[: len(array) // 3] for array in (*pools, *pools_of_workspace)]
+        return used + self.calibration.list_working_arrays()
 
     def compute_centres_m(self) -> NDArray[np.complex128]:
         """Return [pole]: the intersection's centre in the coordinates of its estimated pose."""
@@ -203,17 +226,24 @@ class SectorFusion:
         )
         self.newest_frame, self._is_view_current = frame, False
         if self._reads_detections:
-            update_beliefs(reference, self.existence, coverage)
-        estimate_slots(reference, coverage, frame_count)
+            update_beliefs(reference, self._existence_reference, coverage)
+        estimate_slots(reference, frame_count)
         if self._reads_detections:
-            update_scores(reference, self.existence)
+            update_scores(reference, self._existence_reference)
         is_recent = frame - self._pair_frame <= MAX_HISTORY_GAP_FRAMES
         fused, self.pairs, self.pair_features = publish_frame(
             reference, pole_rows, token_indices, self.pairs if is_recent else self.pairs[:0]
         )
-        mark_unsent_objects(reference, fused.is_incomplete)
+        if self._reads_detections:  # an unconfirmed slot of feature tokens is usually clutter
+            mark_unsent_objects(reference, fused.is_incomplete)
         self._pair_frame = frame
-        self.calibration.observe_frame(frame, coverage)
+        # A caller may skip the frames of a sector that has fallen silent, so they must not count.
+        is_empty = not (
+            len(pole_rows) or coverage.new_candidates.any() or self.table.slots["is_active"].any()
+        )
+        self._has_started |= not is_empty
+        if not (is_empty and self._has_started):
+            self.calibration.observe_frame(frame, coverage)
         return fused
 
     def pack_snapshot(self) -> bytes:
@@ -267,8 +297,8 @@ class SectorFusion:
         used_slots["is_active"] &= is_recent & np.isin(used_slots["object_id"], objects.object_ids)
         frame_count = advance_slots(self._reference, frame, frame - self.newest_frame)
         self.newest_frame, self._is_view_current = frame, False
-        no_coverage = _assume_complete_uploads(self._pole_count, np.zeros(0, np.int64))
-        estimate_slots(self._reference, no_coverage, frame_count)
+        self._workspace.token_states[:] = self._workspace.observers["new_coverage"] = 0
+        estimate_slots(self._reference, frame_count)
         retained = np.flatnonzero(used_slots["is_active"])
         # New slots take the lowest free indices.
         limit = len(used_slots) + len(objects.object_ids)

@@ -1,13 +1,14 @@
 """The record layouts of slots and of their network inputs and outputs."""
 
+import mmap
 from typing import Any, Final, NamedTuple, TypeAlias
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from polefuse.constants import CLASS_COUNT
 from polefuse.jit import internal_kernel
-from polefuse.simd.arrays import allocate_aligned
+from polefuse.simd.lanes import prefetch_record
 from polefuse.simd.vectors import LANE_COUNT, Value, convert_to_int32
 
 # One element of a structured array. Kernels access its fields as attributes.
@@ -38,6 +39,11 @@ ENTRY_COUNT: Final = STATE_SIZE * (STATE_SIZE + 1) // 2
 
 # The entries of position and velocity come first.
 KINEMATIC_ENTRY_COUNT: Final = 10
+# No measurement involves both the components before HEADING and the others, so an information
+# matrix stores the triangles of two diagonal blocks.
+INFORMATION_ENTRY: Final = ENTRY.copy()
+INFORMATION_ENTRY[HEADING:, HEADING:] = ENTRY[HEADING, 0] + ENTRY[:2, :2]
+INFORMATION_ENTRY_COUNT: Final = int(INFORMATION_ENTRY[-1, -1]) + 1
 
 MODE_COUNT: Final = 5
 REST_MODE, STEADY_MODE, ACCELERATING_MODE, TURNING_MODE, FREE_MODE = _list_indices(MODE_COUNT)
@@ -68,10 +74,10 @@ LINK_DTYPE: Final = np.dtype(
         ("first_frame", np.int32),  # of the oldest token
         ("frame", np.int32),  # of the newest token
         ("alive_frame", np.int32),  # when the pole was last known to have the candidate
+        ("missed_frames", np.float32),  # expected count since alive_frame
         ("token_index", np.int16),  # of the newest token; used only to read a Coverage
         ("modality_mask", np.int8),  # of all its tokens
         ("sensor_mask", np.int8),  # bit i is set if sensor_index i had a token in `frame`
-        ("missed_frames", np.float32),  # expected count since alive_frame
     ]
 )
 
@@ -175,7 +181,7 @@ EVIDENCE_COUNT: Final = _EVIDENCE_DTYPE.itemsize // 4
 SUM_DTYPE: Final = np.dtype(
     [
         # The information matrix H' R^-1 H, and the vector H' R^-1 (z - H x) at the predicted state.
-        ("information_matrix", np.float32, ENTRY_COUNT),
+        ("information_matrix", np.float32, INFORMATION_ENTRY_COUNT),
         ("information_vector", np.float32, STATE_SIZE),
         ("features", _TOKEN_FEATURE_DTYPE),
         ("evidence", _EVIDENCE_DTYPE),
@@ -185,7 +191,7 @@ SUM_DTYPE: Final = np.dtype(
         *((name, np.float32, 2) for name in ("size_precisions", "weighted_log_sizes")),
         ("heading_count", np.float32),
         ("step_excess", np.float32),  # how much more than expected the sensor's error changed
-        ("padding", np.float32, 8),
+        ("padding", np.float32, 4),
     ]
 )
 SUM_WIDTH: Final = SUM_DTYPE.itemsize // 4
@@ -207,7 +213,7 @@ SLOT_DTYPE: Final = np.dtype(
         ("missed_detections", np.float32),  # expected camera detections since alive_frame
         ("seed_score", np.float32),  # 0 unless the slot was seeded from a decided outcome
         *((name, np.float32) for name in ("hazard_proximity", "hazard_forecast")),
-        ("centre_distance_m", np.float32),
+        ("centre_distance_m", np.float32),  # see distant_areas.reduce_distance
         ("has_placeholder_heading", np.int32),  # see estimates._mark_placeholder_heading
         ("estimate", ESTIMATE_DTYPE),
         # The filter's heading is an axis. The object faces the opposite way if this is negative.
@@ -218,33 +224,36 @@ SLOT_DTYPE: Final = np.dtype(
         ("heading_variance", np.float32),
         ("bias_variance_m2", np.float32),  # per axis: the error that averaging cannot remove
         ("covariance", np.float32, KINEMATIC_ENTRY_COUNT),
+        ("mean_log_odds", np.float32),  # of a real object; a moving average over its tokens
         ("coasted_s", np.float32),  # how far the moments are ahead of the motion modes
         ("support", np.float32),  # from its poles and its age; ranks it against a duplicate
         ("has_heading", np.int32),  # whether the motion modes hold a measured heading
+        ("travel_m", np.float32),  # the largest distance from birth_xy_m
         ("evidence", _EVIDENCE_DTYPE),  # over the slot's life, with decay
         *((name, np.float32, 2) for name in ("size_precisions", "weighted_log_sizes")),
         ("birth_xy_m", np.float32, 2),
-        ("travel_m", np.float32),  # the largest distance from birth_xy_m
         ("moving_frames", np.float32),  # expected count
-        # The nearest stronger slot, and the evidence that both follow one object.
-        ("primary_index", np.int32),
-        ("duplicate_evidence", np.float32),
         # Expected detections by cameras that are known to face the slot and have never seen it.
         ("contradictions", np.float32),
-        ("mean_log_odds", np.float32),  # of a real object; a moving average over its tokens
         # A point that the slot pulls behind it, like a rear axle. See motion.py.
         ("trailing_xy_m", np.float32, 2),
         ("peak_speed_m_s", np.float32),  # a decaying maximum of its speed
+        ("reversed_m", np.float32),  # see motion._limit_reversing
         ("has_axis", np.int32),  # whether a token or its motion has shown how its box lies
         ("is_new_seed", np.int32),  # seeded from an object that had just appeared
+        # The nearest stronger slot, and the evidence that both follow one object.
+        ("primary_index", np.int32),
+        ("duplicate_evidence", np.float32),
         # With detections, existence/model.py sets these three.
         ("has_belief", np.int32),
         ("duplicate_index", np.int32),  # a slot that may follow the same road user, or NO_SLOT
         ("hidden_class_index", np.int32),  # of a road user that it may hide, or NO_CLASS
-        ("padding", np.float32, 10),
+        ("padding", np.float32, 9),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64
+_ESTIMATE_BYTES: Final = 3 * 64
+_MOMENT_BYTES: Final = 5 * 64
 
 # What the filter alone concludes. The slot network's outputs are corrections to it.
 BASELINE_DTYPE: Final = np.dtype(
@@ -275,6 +284,7 @@ COUNTER_DTYPE: Final = np.dtype(
         ("first_free_slot", np.int64),  # every slot with a lower index is active
         ("next_object_id", np.int64),  # see object_ids.py
         ("refused_birth_count", np.int64),
+        ("publishable_count", np.int64),  # of Workspace.publishable_indices
         ("frame", np.int32),
     ]
 )
@@ -291,21 +301,32 @@ class SlotTable(NamedTuple):
     refused_birth_counts: NDArray[np.int64]  # [intersection], tokens of this frame without a slot
     counters: RecordArray  # [1] of COUNTER_DTYPE
     parameters: RecordArray  # [1] of PARAMETER_DTYPE
+    distant_areas: RecordArray  # of distant_areas.AREA_DTYPE
+
+
+def allocate_pages(count: int, dtype: DTypeLike) -> NDArray[Any]:
+    """Return count zeros, whose pages become resident only when they are written.
+
+    About a third of the slots are ever used. NumPy would clear reused memory, or take huge pages.
+    """
+    pages = mmap.mmap(-1, max(count * np.dtype(dtype).itemsize, 1), mmap.MAP_PRIVATE)
+    return np.frombuffer(pages, dtype, count)
 
 
 def allocate_slot_table(
-    slot_count: int, intersection_count: int, parameters: RecordArray
+    slot_count: int, intersection_count: int, parameters: RecordArray, distant_areas: RecordArray
 ) -> SlotTable:
     """Return slot_count inactive slots."""
     return SlotTable(
-        allocate_aligned(slot_count, SLOT_DTYPE),
-        allocate_aligned(slot_count * MAX_LINKS, LINK_DTYPE),
-        allocate_aligned(slot_count * MAX_LINKS * SENSORS_PER_POLE, SENSOR_TRACK_DTYPE),
-        allocate_aligned(slot_count, np.dtype((np.float32, MODE_ROW_WIDTH))),
-        allocate_aligned(slot_count, SUM_DTYPE),
+        allocate_pages(slot_count, SLOT_DTYPE),
+        allocate_pages(slot_count * MAX_LINKS, LINK_DTYPE),
+        allocate_pages(slot_count * MAX_LINKS * SENSORS_PER_POLE, SENSOR_TRACK_DTYPE),
+        allocate_pages(slot_count, np.dtype((np.float32, MODE_ROW_WIDTH))),
+        allocate_pages(slot_count, SUM_DTYPE),
         np.zeros(intersection_count, np.int64),
         np.zeros(1, COUNTER_DTYPE),
         parameters,
+        distant_areas,
     )
 
 
@@ -313,3 +334,21 @@ def allocate_slot_table(
 def count_frames(earlier_frame: Value, frame: int) -> Value:
     """Return the difference of two frames that are stored modulo 2 ** 32."""
     return convert_to_int32(frame - earlier_frame)
+
+
+@internal_kernel
+def prefetch_flags(slots: RecordArray, index: int) -> None:
+    """Start loading the cache line with a slot's flags, poles and frames. Any index is safe."""
+    prefetch_record(slots, index, 1)
+
+
+@internal_kernel
+def prefetch_estimate(slots: RecordArray, index: int) -> None:
+    """Start loading a slot's fields up to its estimate into the cache."""
+    prefetch_record(slots, index, _ESTIMATE_BYTES)
+
+
+@internal_kernel
+def prefetch_moments(slots: RecordArray, index: int) -> None:
+    """Start loading a slot's fields up to travel_m into the cache."""
+    prefetch_record(slots, index, _MOMENT_BYTES)

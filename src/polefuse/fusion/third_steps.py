@@ -16,6 +16,7 @@ from polefuse.fusion.first_steps import (
     MIN_STEP_M,
     is_speed_plausible,
 )
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.grid import SlotGrid, move_slot
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.motion import initialize_modes
@@ -94,7 +95,7 @@ def _has_sighting(history: Record, position_m: complex, frame: int, min_age_fram
     has_sighting = False
     for entry in range(min(history.count, _RING_SIZE)):
         age = count_frames(history.frames[entry], frame)
-        is_near = abs(history.positions_m[entry] - position_m) < MIN_STEP_M
+        is_near = measure_length(history.positions_m[entry] - position_m) < MIN_STEP_M
         has_sighting |= is_near and min_age_frames <= age <= MAX_INTERVAL_FRAMES
     return has_sighting
 
@@ -108,9 +109,12 @@ def _find_velocity(history: Record, entry: int, tokens: RecordArray, frame: int)
         return 0j
     for token in tokens:
         step_m, interval_s = complex(token.x_m, token.y_m) - middle_m, age_s - token.age_s
-        if abs(step_m) > MAX_SPEED_M_S * interval_s or interval_s < _MAX_INTERVAL_DIFFERENCE_S:
+        if (
+            measure_length(step_m) > MAX_SPEED_M_S * interval_s
+            or interval_s < _MAX_INTERVAL_DIFFERENCE_S
+        ):
             continue
-        if abs(step_m) < MIN_STEP_M:
+        if measure_length(step_m) < MIN_STEP_M:
             return 0j
         if _has_sighting(history, middle_m + step_m, middle_frame, 0):
             continue  # the token is a standing neighbour's

@@ -4,6 +4,7 @@ import math
 from typing import Final
 
 import numpy as np
+from numba import literal_unroll
 from numpy.typing import NDArray
 
 from polefuse.codec.measurements import (
@@ -25,17 +26,18 @@ from polefuse.simd.arrays import (
     get_block_rows,
     load_vector,
     prefetch_rows,
-    scatter_vector,
     store_vector,
 )
 from polefuse.simd.blocks import Block, allocate_records, load_fields, load_rows, store_block
 from polefuse.simd.functions import compute_exp, compute_log
+from polefuse.simd.lanes import get_lane
 from polefuse.simd.vectors import (
     LANE_COUNT,
     Value,
     Vector,
     convert_to_int32,
     find_lowest_bit,
+    get_lane_indices,
     reinterpret_bits,
     select_lanes,
 )
@@ -97,7 +99,7 @@ def _rank_copy(measurements: Measurements, row: int) -> tuple[float, float, floa
 
 
 @internal_kernel
-def _index_batch(
+def index_batch(
     poles: RecordArray,
     pole_rows: NDArray[np.int64],
     token_indices: NDArray[np.int64],
@@ -108,7 +110,7 @@ def _index_batch(
         pole.sent_mask = 0
     for row in range(len(pole_rows)):
         pole_row, index = pole_rows[row], token_indices[row]
-        pole = poles[pole_row]
+        pole = poles[np.uint64(pole_row)]
         is_first, other = not pole.sent_mask >> index & 1, np.int64(pole.batch_rows[index])
         if is_first or _rank_copy(measurements, row) < _rank_copy(measurements, int(other)):
             pole.batch_rows[index] = row
@@ -133,49 +135,61 @@ def _hash_tokens(measurements: Measurements, rows: Vector) -> Vector:
     value += gather_vector(measurements.radial_speed_m_s, rows)
     # The leading bits are a coarse position, so that consecutive views have a similar order.
     cell = clip_magnitude(gather_vector(measurements.position_xy_m, 2 * rows) / 2, 63.0)
-    return convert_to_int32(cell) << 25 | _extend_hash(value_hash, value) >> 7
+    return convert_to_int32(cell) << 25 | _extend_hash(value_hash, value) >> 8 << 1
 
 
 @internal_kernel
-def _sort_rows(
-    measurements: Measurements, scratch: NDArray[np.int32], out: NDArray[np.int32]
-) -> None:
-    """Copy the first len(out) batch rows of scratch[0] to out, sorted by their hashes."""
-    rows, hashes, count = scratch[0], scratch[1], len(out)
-    for start in range(0, count, LANE_COUNT):
-        block_rows = gather_vector(rows, get_block_rows(start, count))
-        store_vector(hashes, start, _hash_tokens(measurements, block_rows))
-    for start in range(0, count, LANE_COUNT):
-        indices, own_hashes = get_block_rows(start, count), load_vector(hashes, start)
+def _sort_rows(rows: NDArray[np.int32], hashes: NDArray[np.int32], out: NDArray[np.int32]) -> None:
+    """Copy the first len(out) of rows to out, sorted by hashes. Both have LANE_COUNT more."""
+    for start in range(0, len(out), LANE_COUNT):
+        own_hashes, indices = load_vector(hashes, start), start + get_lane_indices()
         ranks = 0 * indices
-        for other in range(count):
-            is_tie = (own_hashes == hashes[other]) & (indices > other)
-            ranks += (own_hashes > hashes[other]) | is_tie
-        scatter_vector(out, ranks, gather_vector(rows, indices))
+        for other in range(len(out)):
+            # Equal hashes keep their order. Hashes are even, so this cannot overflow.
+            ranks += select_lanes(indices > other, own_hashes + 1, own_hashes) > hashes[other]
+        for lane in range(min(len(out) - start, LANE_COUNT)):
+            out[np.uint64(get_lane(ranks, lane))] = rows[np.uint64(start + lane)]
 
 
 @internal_kernel
-def _sort_batch(
+def sort_tokens(
     poles: RecordArray,
     measurements: Measurements,
-    rows: NDArray[np.int32],
+    start: int,
+    sorted_rows: NDArray[np.int32],
     scratch: NDArray[np.int32],
 ) -> int:
-    """Write the batch rows of the tokens that have a position to rows, and return their count."""
+    """Append the batch rows of the tokens with a position to sorted_rows[:start]. Return its end.
+
+    A pole's tokens are sorted_rows[pole.token_start:pole.token_end]. Their order depends on their
+    values only. scratch has two rows, each with LANE_COUNT more elements than poles have tokens.
+    """
     position, covariance = measurements.position_xy_m, measurements.position_covariance_m2
-    end = 0
+    rows, hashes, count = scratch[0], scratch[1], 0
     for pole in poles:
-        count, remaining_mask = 0, pole.sent_mask
+        pole.token_start, remaining_mask = start + count, pole.sent_mask
         while remaining_mask:
             index = find_lowest_bit(remaining_mask)
             remaining_mask &= remaining_mask - 1
-            row = scratch[0, count] = pole.batch_rows[index]
+            row = np.uint64(pole.batch_rows[index])
+            rows[np.uint64(count)], pole.slot_indices[index] = row, NO_SLOT
             is_near = abs(position[row, 0]) + abs(position[row, 1]) < _MAX_RANGE_M
-            pole.slot_indices[index] = NO_SLOT
             count += is_near & (covariance[row, XX] + covariance[row, YY] < MAX_VARIANCE)
-        pole.token_start, pole.token_end, end = end, end + count, end + count
-        _sort_rows(measurements, scratch, rows[pole.token_start : end])
-    return end
+        pole.token_end = start + count
+    for first in range(0, count, LANE_COUNT):
+        block_rows = gather_vector(rows, get_block_rows(first, count))
+        store_vector(hashes, first, _hash_tokens(measurements, block_rows))
+    for pole in poles:
+        first = pole.token_start - start
+        _sort_rows(rows[first:], hashes[first:], sorted_rows[pole.token_start : pole.token_end])
+    return start + count
+
+
+@internal_kernel
+def prefetch_measurements(measurements: Measurements, start: int, count: int) -> None:
+    """Start loading count rows from start into the cache."""
+    for column in literal_unroll(measurements):
+        prefetch_rows(column, start, count)
 
 
 @internal_kernel
@@ -244,21 +258,13 @@ def _convert_size(token: Block, measurements: Measurements, rows: Vector) -> Non
 
 
 @internal_kernel
-def sort_tokens(
-    poles: RecordArray, batch: Batch, sorted_rows: NDArray[np.int32], scratch: NDArray[np.int32]
-) -> int:
-    """Write the batch rows of the tokens that have a position to sorted_rows, and count them.
-
-    A pole's tokens are sorted_rows[pole.token_start:pole.token_end]. Their order depends on their
-    values only. scratch is [2, TOKENS_PER_POLE].
-    """
-    _index_batch(poles, *batch)
-    return _sort_batch(poles, batch[2], sorted_rows, scratch)
-
-
-@internal_kernel
 def convert_block(
-    poles: RecordArray, batch: Batch, sorted_rows: NDArray[np.int32], start: int, out: RecordArray
+    poles: RecordArray,
+    batch: Batch,
+    lags_s: NDArray[np.float32],
+    sorted_rows: NDArray[np.int32],
+    start: int,
+    out: RecordArray,
 ) -> None:
     """Convert the LANE_COUNT tokens of sorted_rows from start to the same rows of out."""
     (pole_rows, token_indices, measurements), count = batch, len(sorted_rows)
@@ -268,7 +274,7 @@ def convert_block(
     token.pole_row = gather_vector(pole_rows, rows)
     token.index, token.slot_index = gather_vector(token_indices, rows), NO_SLOT
     pole = load_fields(poles, token.pole_row, "x_m", "view_age_s")
-    token.track_row, token.age_s = NO_TRACK, pole.view_age_s
+    token.track_row, token.age_s = NO_TRACK, pole.view_age_s + gather_vector(lags_s, rows)
     token.surface_share, token.noise_scale = pole.surface_share, 1.0
     token.error_rate = compute_exp(pole.log_error_rate)
     _convert_size(token, measurements, rows)

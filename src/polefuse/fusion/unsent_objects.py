@@ -31,8 +31,7 @@ def mark_unsent_objects(reference: Reference, is_incomplete: NDArray[np.bool_]) 
     """Set is_incomplete for each intersection with such an object, unless it is a duplicate."""
     table = reference.value.table
     counters = table.counters[0]
-    # Feature tokens are weak evidence, so an unconfirmed slot is usually clutter.
-    slots = table.slots[: counters.slot_limit if table.parameters[0].reads_detections else 0]
+    slots = table.slots[: counters.slot_limit]
     for slot in slots:
         if _is_awaiting_token(slot, counters.frame) and not _is_published(slot):
             is_missing = True

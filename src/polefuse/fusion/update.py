@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from polefuse.codec.measurements import XX, XY, YY
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
+from polefuse.fusion.deferral import DOUBTFUL_EXISTENCE, MAX_DEFERRED_EVIDENCE
 from polefuse.fusion.gaussians import add_measurement
 from polefuse.fusion.geometry import (
     clip_magnitude,
@@ -31,7 +32,7 @@ from polefuse.fusion.innovations import (
     get_track_age,
     predict_radial_speed,
 )
-from polefuse.fusion.motion import project_variance
+from polefuse.fusion.motion import DRIVEN_DIRECTION_EVIDENCE, project_variance
 from polefuse.fusion.noise_scale import MAX_SAMPLE_INTERVAL_S, update_noise_scale
 from polefuse.fusion.sizes import add_size_measurement
 from polefuse.fusion.slots import (
@@ -59,7 +60,7 @@ from polefuse.simd.blocks import (
     load_records,
     store_block,
 )
-from polefuse.simd.functions import compute_exp
+from polefuse.simd.functions import compute_angle, compute_direction, compute_exp
 from polefuse.simd.vectors import LANE_COUNT, Value, Vector, pack_mask, select_lanes
 
 # Bits of a sensor track's modality_mask, above those of the modalities.
@@ -78,6 +79,10 @@ _MANOEUVRE_SIGMA_M_S: Final = 0.6
 _SLOW_IMAGE_INTERVALS_S: Final = (0.15, 0.95)
 # A pedestrian may turn by about this much in one frame without being an outlier, as a variance.
 _PEDESTRIAN_TURN_VARIANCE: Final = 0.3
+# A detector's heading is wrong, such as mirrored, far more often than a vehicle slips this much.
+_MAX_SLIP_TANGENT: Final = math.tan(math.radians(35))
+_MIN_DRIVING_SPEED_M_S: Final = 2.0
+_COURSE_VARIANCE: Final = 0.3  # it bounds that of the heading, and hardly resists a turn
 
 
 @internal_kernel
@@ -216,6 +221,21 @@ def _add_radial_speed(
 
 
 @internal_kernel
+def _replace_implausible_heading(slot: Block, token: Block) -> None:
+    """Give the token the course of its driving vehicle, if its heading implies a skid."""
+    cosine, sine = compute_direction(token.heading_rad)
+    along, across = rotate_vector(slot.state[VX], slot.state[VY], cosine, -sine)
+    is_driving = abs(slot.direction_evidence) >= DRIVEN_DIRECTION_EVIDENCE
+    is_driving &= along * along + across * across > _MIN_DRIVING_SPEED_M_S**2
+    is_replaced = is_driving & (abs(across) > _MAX_SLIP_TANGENT * abs(along))
+    is_replaced &= token.heading_variance < MAX_VARIANCE
+    course_rad = compute_angle(slot.state[VX], slot.state[VY])
+    token.heading_rad = select_lanes(is_replaced, course_rad, token.heading_rad)
+    token.heading_variance = select_lanes(is_replaced, _COURSE_VARIANCE, token.heading_variance)
+    token.heading_share *= ~is_replaced
+
+
+@internal_kernel
 def _add_heading(
     sums: Block,
     slot: Block,
@@ -291,6 +311,8 @@ def measure_block(
     # Over a longer gap, the change of the motion would hide that of the error.
     correlation = compute_exp(-interval_s / parameters.motion_correlation_s)
     correlation *= track_age_s <= MAX_RATE_DURATION_S + 0.02
+    if parameters.reads_detections:
+        _replace_implausible_heading(slot, token)
     _add_heading(sums, slot, track, token, track_age_s, correlation, parameters)
     _add_radial_speed(sums, slot, track, token, track_age_s, correlation, parameters)
     _add_position(sums, slot, track, token, track_age_s, parameters)
@@ -334,13 +356,15 @@ def sum_block(workspace: Workspace, rows: NDArray[np.int32]) -> None:
         add_record(table.sums[source.slot_index], terms[lane])
         pole, features = poles[source.pole_row], terms[lane].features
         _count_anomaly(pole, features)
+        own_slot = table.slots[source.slot_index]
         if parameters.reads_detections:
-            own_slot = table.slots[source.slot_index]
             own_slot.is_deferred &= features.position_surprise <= 1
             if sample_mask >> lane & 1:
                 distance = 8 * features.position_surprise + 2  # See _add_position.
                 update_noise_scale(pole, source, own_slot, distance, frame)
         else:
+            if table.sums[source.slot_index].evidence.objectness > MAX_DEFERRED_EVIDENCE:
+                own_slot.is_deferred &= own_slot.estimate.existence >= DOUBTFUL_EXISTENCE
             lowest, highest = _LOG_ERROR_RATE_RANGE
             log_rate = pole.log_error_rate + _ERROR_RATE_GAIN * terms[lane].step_excess
             pole.log_error_rate = min(max(log_rate, lowest), highest)

@@ -7,20 +7,20 @@ from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.fusion.assignment import CANDIDATE_DTYPE
-from polefuse.fusion.grid import MAX_NEIGHBOURS, SlotGrid, allocate_grid
+from polefuse.fusion.assignment import CANDIDATE_DTYPE, MAX_GROUP_SENSORS, MAX_GROUP_TOKENS
+from polefuse.fusion.distant_areas import build_distant_areas
+from polefuse.fusion.grid import MAX_BLOCK_PAIRS, MAX_NEIGHBOURS, SlotGrid, allocate_grid
 from polefuse.fusion.interface import SlotView
 from polefuse.fusion.networks import MEMORY_WIDTH, Networks, tile_networks
 from polefuse.fusion.pair_history import PAIR_DTYPE
-from polefuse.fusion.poles import create_poles
+from polefuse.fusion.poles import OBSERVER_DTYPE, create_poles
 from polefuse.fusion.slots import (
     BASELINE_DTYPE,
-    CONTEXT_DTYPE,
     FEATURE_DTYPE,
-    SENSORS_PER_POLE,
     SUM_DTYPE,
     RecordArray,
     SlotTable,
+    allocate_pages,
     allocate_slot_table,
 )
 from polefuse.fusion.third_steps import STEP_HISTORY_DTYPE
@@ -33,7 +33,9 @@ NO_POLE: Final = -1
 # Intersections share one pool. This covers 90 objects each, their surroundings and clutter.
 SLOTS_PER_INTERSECTION: Final = 192
 _SPARE_SLOT_COUNT: Final = 128
+_SLOTS_PER_DISTANT_AREA: Final = 128
 _PAIRS_PER_INTERSECTION: Final = 128
+_MAX_NEARBY_PAIRS: Final = MAX_GROUP_TOKENS * MAX_NEIGHBOURS + MAX_BLOCK_PAIRS
 
 
 class SlotRecording(NamedTuple):
@@ -41,6 +43,17 @@ class SlotRecording(NamedTuple):
 
     features: RecordArray  # [slot] of FEATURE_DTYPE
     baselines: RecordArray  # [slot] of BASELINE_DTYPE
+
+
+class NearbyPairs(NamedTuple):
+    """Scratch space for the pairs of a slot and one of a few poles' tokens, or another slot."""
+
+    group_rows: NDArray[np.int32]  # the tokens of those poles
+    sensor_rows: NDArray[np.int32]  # the tokens of one sensor
+    codes: NDArray[np.int32]  # [pair], from grid.find_pairs
+    token_keys: NDArray[np.int32]  # [pair], an index into group_rows or sensor_rows
+    odds: NDArray[np.float32]  # [lane]
+    slot_numbers: NDArray[np.int32]  # [slot], distinct and small for the slots of candidates
 
 
 class Workspace(NamedTuple):
@@ -56,14 +69,19 @@ class Workspace(NamedTuple):
     grid: SlotGrid
     pole_weights: NDArray[np.float32]  # [pole]
     step_histories: RecordArray  # [pole] of STEP_HISTORY_DTYPE
+    observers: RecordArray  # [pole] of OBSERVER_DTYPE
+    # [pole, token index]: the probability that its candidate is absent, or a negative code of the
+    # slot whose candidate a summary shows
+    token_states: NDArray[np.float32]
     tokens: RecordArray  # [token] of TOKEN_DTYPE
     batch_rows: NDArray[np.int32]  # [token]
     indices: NDArray[np.int32]  # of the tokens or the slots that a step processes
-    sort_keys: NDArray[np.int32]  # [2, TOKENS_PER_POLE]
-    candidates: RecordArray  # one pole's pairs of a token and a slot, of CANDIDATE_DTYPE
+    publishable_indices: NDArray[np.int32]  # the slots, without deferred clutter of feature tokens
+    sort_keys: NDArray[np.int32]  # see sort_tokens
+    nearby_pairs: NearbyPairs
+    candidates: RecordArray  # the plausible pairs of a token and a slot, of CANDIDATE_DTYPE
     assignment_values: NDArray[np.float64]
     terms: RecordArray  # [LANE_COUNT] of SUM_DTYPE
-    contexts: RecordArray  # [LANE_COUNT] of CONTEXT_DTYPE
     pairs: RecordArray  # of PAIR_DTYPE; a frame with more allocates its own
     entries: NDArray[np.uint32]  # [listed token, result or batch row]
     slot_view: SlotView
@@ -79,6 +97,13 @@ def _tabulate_own_poles(layout: SectorLayout) -> NDArray[np.int32]:
     return table
 
 
+def _allocate_observers(own_pole_rows: NDArray[np.int32]) -> RecordArray:
+    indices = np.flatnonzero(own_pole_rows != NO_POLE)
+    observers = allocate_aligned(len(indices), OBSERVER_DTYPE)
+    observers["own_index"][own_pole_rows.ravel()[indices]] = indices
+    return observers
+
+
 def allocate_workspace(
     layout: SectorLayout,
     origin_xy_m: NDArray[np.float64],
@@ -88,26 +113,40 @@ def allocate_workspace(
 ) -> Workspace:
     """Return a workspace without active slots, whose positions are relative to origin_xy_m."""
     token_count = layout.pole_count * TOKENS_PER_POLE
+    areas = build_distant_areas(layout, origin_xy_m)
     slot_count = SLOTS_PER_INTERSECTION * layout.intersection_count + _SPARE_SLOT_COUNT
+    slot_count += _SLOTS_PER_DISTANT_AREA * len(areas)
+    centres_xy_m = (layout.intersection_xy_m - origin_xy_m).astype(np.float32)
+    own_pole_rows = _tabulate_own_poles(layout)
     recorded_count = slot_count * is_recorded
     return Workspace(
-        table=allocate_slot_table(slot_count, layout.intersection_count, parameters),
-        memories=allocate_aligned(slot_count, np.dtype((np.float32, MEMORY_WIDTH))),
+        table=allocate_slot_table(slot_count, layout.intersection_count, parameters, areas),
+        memories=allocate_pages(slot_count, np.dtype((np.float32, MEMORY_WIDTH))),
         poles=create_poles(layout),
         pole_order=np.argsort(layout.pole_ids),
-        own_pole_rows=_tabulate_own_poles(layout),
+        own_pole_rows=own_pole_rows,
         networks=tile_networks(networks),
-        grid=allocate_grid((layout.intersection_xy_m - origin_xy_m).astype(np.float32), slot_count),
+        grid=allocate_grid(centres_xy_m, slot_count),
         pole_weights=np.ones(layout.pole_count, np.float32),
         step_histories=np.zeros(layout.pole_count, STEP_HISTORY_DTYPE),
-        tokens=allocate_aligned(token_count, TOKEN_DTYPE),
+        observers=_allocate_observers(own_pole_rows),
+        token_states=np.zeros((layout.pole_count, TOKENS_PER_POLE), np.float32),
+        tokens=allocate_pages(token_count, TOKEN_DTYPE),
         batch_rows=np.empty(token_count, np.int32),
-        indices=np.empty(max(token_count, slot_count) + 1, np.int32),
-        sort_keys=np.zeros((2, TOKENS_PER_POLE), np.int32),
-        candidates=np.zeros(TOKENS_PER_POLE * MAX_NEIGHBOURS + 1, CANDIDATE_DTYPE),
-        assignment_values=np.empty(TOKENS_PER_POLE + SENSORS_PER_POLE * slot_count),
+        indices=np.empty(max(token_count, 3 * slot_count) + LANE_COUNT, np.int32),
+        publishable_indices=np.empty(slot_count, np.int32),
+        sort_keys=np.zeros((2, MAX_GROUP_TOKENS + LANE_COUNT), np.int32),
+        nearby_pairs=NearbyPairs(
+            group_rows=np.empty(MAX_GROUP_TOKENS, np.int32),
+            sensor_rows=np.empty(TOKENS_PER_POLE + 1, np.int32),
+            codes=np.empty(_MAX_NEARBY_PAIRS, np.int32),
+            token_keys=np.empty(_MAX_NEARBY_PAIRS, np.int32),
+            odds=np.empty(LANE_COUNT, np.float32),
+            slot_numbers=np.empty(slot_count, np.int32),
+        ),
+        candidates=np.empty(_MAX_NEARBY_PAIRS, CANDIDATE_DTYPE),
+        assignment_values=np.empty(MAX_GROUP_TOKENS + MAX_GROUP_SENSORS * _MAX_NEARBY_PAIRS),
         terms=allocate_aligned(LANE_COUNT, SUM_DTYPE),
-        contexts=allocate_aligned(LANE_COUNT, CONTEXT_DTYPE),
         pairs=np.zeros(_PAIRS_PER_INTERSECTION * layout.intersection_count, PAIR_DTYPE),
         entries=np.empty((token_count * layout.intersection_count + 1, 2), np.uint32),
         slot_view=allocate_view(slot_count),

@@ -16,8 +16,6 @@ from polefuse.durability import create_directory
 
 FORMAT_VERSION: Final = 1
 VERSION_KEY: Final = "polefuse_map_version"
-# Results publish the road users within this distance of an intersection's centre.
-DEFAULT_RANGE_M: Final = 40.0
 MAX_INTERSECTION_BYTES: Final = 512 << 10
 COLLECTION_PREFIX: Final = (
     f'{{"type":"FeatureCollection","{VERSION_KEY}":{FORMAT_VERSION},"features":[\n'.encode()

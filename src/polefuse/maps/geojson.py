@@ -1,6 +1,7 @@
 """Reading GeoJSON (RFC 7946) as editors save it."""
 
 import re
+import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from typing import Annotated, Any, Final, Literal, NamedTuple
@@ -8,10 +9,9 @@ from typing import Annotated, Any, Final, Literal, NamedTuple
 import msgspec
 from msgspec import Meta
 
-from polefuse.config.site import Intersection, find_by_name_or_id
+from polefuse.config.site import DEFAULT_RANGE_M, Intersection
 from polefuse.errors import InputError
 from polefuse.maps.documents import (
-    DEFAULT_RANGE_M,
     FORMAT_VERSION,
     MAX_INTERSECTION_BYTES,
     VERSION_KEY,
@@ -21,13 +21,19 @@ from polefuse.maps.documents import (
 )
 from polefuse.maps.geometry import FeatureError, build_intersection_map, decode_properties
 from polefuse.maps.properties import LIST_KEYS, PROPERTY_TYPES
+from polefuse.parallel import map_in_processes
 
 MAX_FEATURE_COUNT: Final = 500  # per intersection
 _MAX_POINT_COUNT: Final = 1000  # per line or ring
+_CHUNK_INTERSECTION_COUNT: Final = 50  # A typical intersection takes 7 ms to validate.
 _DEGREE_DECIMALS: Final = 8  # about 1 mm
 _WGS_84_PATTERN: Final = re.compile(r"CRS84|EPSG:+(4326|4979)\b")
 # geojson.io adds its styles, and QGIS its row numbers.
 _EDITOR_KEY_PATTERN: Final = re.compile(r"(stroke|fill|marker)(-.*)?|f?id|layer|path")
+_USED_KEYS: Final = {
+    kind: {"kind", "intersection", *item.__struct_fields__} for kind, item in PROPERTY_TYPES.items()
+}
+_KNOWN_KEYS: Final = set[str]().union(*_USED_KEYS.values())
 
 _Position = Annotated[list[float], Meta(min_length=2, max_length=4)]
 _Line = Annotated[list[_Position], Meta(min_length=2, max_length=_MAX_POINT_COUNT)]
@@ -45,6 +51,13 @@ class _InputFeature(msgspec.Struct, gc=False):
     properties: dict[str, Any] | None = None
     geometry: Geometry | None = None
 
+    def __post_init__(self) -> None:
+        """Match keys in any case, as a GIS matches the names of its columns."""
+        properties = self.properties or {}
+        for key in list(properties):
+            if key.lower() in _KNOWN_KEYS and key.lower() not in properties:
+                properties[key.lower()] = properties.pop(key)
+
 
 class _InputFile(msgspec.Struct):
     type: Literal["FeatureCollection", "Feature"]
@@ -61,7 +74,7 @@ class _StoredFile(msgspec.Struct):
 class _Entry(NamedTuple):
     source: str
     number: int  # in its source, from 1
-    content: msgspec.Raw
+    content: bytes
 
 
 class MapChange(NamedTuple):
@@ -79,7 +92,13 @@ def parse_site_map(content: bytes) -> dict[int, list[Feature]]:
     return dict(features)
 
 
+def _normalize_name(name: str) -> str:
+    return unicodedata.normalize("NFC", name.strip())
+
+
 def _split_features(text: str) -> list[msgspec.Raw]:
+    if not text.strip():
+        raise InputError("it is empty; expected a GeoJSON FeatureCollection")
     try:
         document = msgspec.json.decode(text, type=_InputFile)
     except (msgspec.DecodeError, RecursionError) as error:
@@ -156,6 +175,41 @@ def _describe_entry(entry: _Entry) -> str:
     return f"{entry.source}: feature {entry.number}" + (f" ({details})" if details else "")
 
 
+def _validate_features(
+    centre: Intersection, range_m: float, entries: list[_Entry]
+) -> list[Feature]:
+    features: list[Feature] = []
+    try:
+        for entry in entries:
+            feature = msgspec.json.decode(entry.content, type=_InputFeature)
+            properties = _normalize_properties(feature.properties or {})
+            properties["intersection"] = centre.id
+            geometry = _normalize_geometry(feature.geometry, properties["kind"])
+            features.append(Feature(properties, geometry))
+        build_intersection_map(features, centre.latitude, centre.longitude, range_m)
+    except InputError as error:
+        index = error.index if isinstance(error, FeatureError) else len(features)
+        raise InputError(f"{_describe_entry(entries[index])}: {error}") from None
+    return features
+
+
+def _encode_intersection(arguments: tuple[Intersection, float, list[_Entry]]) -> MapChange:
+    """arguments are those of _validate_features."""
+    key, features = arguments[0].id, _validate_features(*arguments)
+    if len(array := encode_features(features)) > MAX_INTERSECTION_BYTES:
+        raise InputError(
+            f"the features of intersection {key} take {len(array)} bytes; "
+            f"the limit is {MAX_INTERSECTION_BYTES}"
+        )
+    unused_keys = Counter(
+        f"{name} of {properties['kind']}"
+        for properties in (feature.properties for feature in features)
+        for name in properties.keys() - _USED_KEYS[properties["kind"]]
+        if not _EDITOR_KEY_PATTERN.fullmatch(name)
+    )
+    return MapChange({key: array}, unused_keys)
+
+
 class MapReader:
     """Validates GeoJSON texts against intersections.
 
@@ -163,14 +217,18 @@ class MapReader:
     """
 
     def __init__(
-        self, intersections: Iterable[Intersection], only_intersection: Intersection | None = None
+        self,
+        intersections: Iterable[Intersection],
+        only_intersection: Intersection | None = None,
+        site_range_m: float | None = None,
     ) -> None:
         self._intersections = {item.id: item for item in intersections}
         self._namesakes = defaultdict[str, list[Intersection]](list)
         for item in self._intersections.values():
-            for key in {item.name, str(item.id), f"id:{item.id}"}:
+            for key in {_normalize_name(item.name), str(item.id), f"id:{item.id}"}:
                 self._namesakes[key].append(item)
         self._only_intersection = only_intersection
+        self._range_m = site_range_m or DEFAULT_RANGE_M
         self._entries = defaultdict[int, list[_Entry]](list)
         if only_intersection:
             self._entries[only_intersection.id] = []
@@ -182,7 +240,7 @@ class MapReader:
         except InputError as error:
             raise InputError(f"{source}: {error}") from None
         for number, content in enumerate(contents, 1):
-            entry = _Entry(source, number, content)
+            entry = _Entry(source, number, bytes(content))
             try:
                 feature = msgspec.json.decode(content, type=_InputFeature)
                 intersection = self._find_intersection(feature.properties or {})
@@ -195,21 +253,11 @@ class MapReader:
     def build_change(self) -> MapChange:
         """Return all features. Raise InputError with the first invalid one and the cause."""
         change = MapChange({}, Counter())
-        for key, entries in self._entries.items():
-            features = self._validate_features(self._intersections[key], entries)
-            change.arrays[key] = encode_features(features)
-            if len(change.arrays[key]) > MAX_INTERSECTION_BYTES:
-                raise InputError(
-                    f"the features of intersection {key} take {len(change.arrays[key])} bytes; "
-                    f"the limit is {MAX_INTERSECTION_BYTES}"
-                )
-            for properties in (feature.properties for feature in features):
-                fields = PROPERTY_TYPES[properties["kind"]].__struct_fields__
-                change.unused_keys.update(
-                    f"{name} of {properties['kind']}"
-                    for name in properties.keys() - {"kind", "intersection", *fields}
-                    if not _EDITOR_KEY_PATTERN.fullmatch(name)
-                )
+        centres = (self._intersections[key] for key in self._entries)
+        items = [(item, item.range_m or self._range_m, self._entries[item.id]) for item in centres]
+        for part in map_in_processes(_encode_intersection, items, _CHUNK_INTERSECTION_COUNT):
+            change.arrays.update(part.arrays)
+            change.unused_keys.update(part.unused_keys)
         return change
 
     def _find_intersection(self, properties: dict[str, Any]) -> Intersection:
@@ -219,25 +267,15 @@ class MapReader:
                 raise InputError("it has no property intersection; add one, or use --intersection")
             return only
         is_number = type(value) in (int, float) and value == int(value)
-        key = f"id:{int(value)}" if is_number else str(value)
-        if key not in self._namesakes:
+        key = f"id:{int(value)}" if is_number else _normalize_name(str(value))
+        if not (namesakes := self._namesakes.get(key)):
             raise InputError(f"unknown intersection {value!r:.60}")
-        intersection = find_by_name_or_id("intersection", self._namesakes.get(key, []), key)
+        intersection = namesakes[0]
+        if len(namesakes) > 1:
+            raise InputError(
+                f"{key!r:.60} matches {len(namesakes)} intersections; give an ID from the site "
+                f"file, such as id:{intersection.id}"
+            )
         if only and intersection.id != only.id:
             raise InputError(f"it belongs to intersection {intersection.id}, not to {only.id}")
         return intersection
-
-    def _validate_features(self, centre: Intersection, entries: list[_Entry]) -> list[Feature]:
-        features: list[Feature] = []
-        try:
-            for entry in entries:
-                feature = msgspec.json.decode(entry.content, type=_InputFeature)
-                properties = _normalize_properties(feature.properties or {})
-                properties["intersection"] = centre.id
-                geometry = _normalize_geometry(feature.geometry, properties["kind"])
-                features.append(Feature(properties, geometry))
-            build_intersection_map(features, centre.latitude, centre.longitude, DEFAULT_RANGE_M)
-        except InputError as error:
-            index = error.index if isinstance(error, FeatureError) else len(features)
-            raise InputError(f"{_describe_entry(entries[index])}: {error}") from None
-        return features

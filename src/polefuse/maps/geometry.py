@@ -30,6 +30,7 @@ from polefuse.maps.properties import (
     Movement,
     Properties,
 )
+from polefuse.maps.published_area import describe_unpublished_part
 
 # No result reaches further, whatever its range.
 MAX_DISTANCE_M: Final = 250.0
@@ -78,6 +79,20 @@ class Approach:
         """The start of each segment of the stop line, and the offset to its end."""
         points_m = [complex(*point) for point in shapely.get_coordinates(self.stop_line).tolist()]
         return [(start, end - start) for start, end in itertools.pairwise(points_m) if start != end]
+
+    @functools.cached_property
+    def _bounds_m(self) -> tuple[float, float, float, float]:
+        return self.polygon.bounds  # type: ignore[no-any-return]
+
+    def contains_point(self, x_m: float, y_m: float, margin_m: float = 0.0) -> bool:
+        """Return whether a point is within margin_m of polygon. Shapely gets only a near one."""
+        west_m, south_m, east_m, north_m = self._bounds_m
+        if max(west_m - x_m, x_m - east_m, south_m - y_m, y_m - north_m) > margin_m:
+            return False
+        return bool(
+            shapely.intersects_xy(self.polygon, x_m, y_m)
+            or (margin_m and shapely.dwithin(self.polygon, shapely.Point(x_m, y_m), margin_m))
+        )
 
     def measure_distance_m(self, x_m: float, y_m: float) -> float:
         """Return the distance of a point before the stop line, which is negative beyond it."""
@@ -309,18 +324,18 @@ def _build_crosswalk(shape: _Shape) -> Crosswalk:
     return Crosswalk(name, shape.geometry, properties.phase)
 
 
-def measure_reach_m(geometry: shapely.Geometry) -> float:
-    """Return the distance from the centre to the furthest point of geometry."""
-    return float(np.hypot(*shapely.get_coordinates(geometry).T).max())
+def describe_unpublished_zone(
+    zone: DetectorZone, approaches: Sequence[Approach], range_m: float
+) -> str:
+    """Return why results with range_m would miss road users in zone, or an empty string."""
+    classes = zone.properties.classes
+    has_pedestrians = "pedestrian" in classes if classes else zone.kind == "pedestrian"
+    polygons = [item.polygon for item in approaches]
+    return describe_unpublished_part(zone.polygon, has_pedestrians, polygons, range_m)
 
 
 def _build_zone(shape: _Shape, approaches: Sequence[Approach], range_m: float) -> DetectorZone:
     properties: DetectorProperties = shape.properties
-    if (reach_m := measure_reach_m(shape.geometry)) > range_m:
-        raise FeatureError(
-            shape.feature_index,
-            f"it reaches {reach_m:.1f} m from the centre, but results cover only {range_m:g} m",
-        )
     kind, approach, phase = _DETECTOR_KINDS[shape.kind], None, None
     index = _find_container(shape.geometry, [item.polygon for item in approaches])
     if index is not None and kind == "vehicle":
@@ -332,7 +347,10 @@ def _build_zone(shape: _Shape, approaches: Sequence[Approach], range_m: float) -
             shape.feature_index,
             "min_arrival_s and max_arrival_s need a detector in an approach with a stop_line",
         )
-    return DetectorZone(kind, shape.geometry, properties, approach, properties.phase or phase)
+    zone = DetectorZone(kind, shape.geometry, properties, approach, properties.phase or phase)
+    if range_m < math.inf and (problem := describe_unpublished_zone(zone, approaches, range_m)):
+        raise FeatureError(shape.feature_index, problem)
+    return zone
 
 
 def build_intersection_map(
@@ -340,7 +358,7 @@ def build_intersection_map(
 ) -> IntersectionMap:
     """Return the map of the intersection with that centre, or raise FeatureError.
 
-    Detector zones must lie within range_m, since they would otherwise miss road users.
+    With range_m, detector zones must lie in the published area, or they would miss road users.
     """
     projection = LocalProjection(latitude, longitude)
     shapes: dict[str, list[_Shape]] = {kind: [] for kind in PROPERTY_TYPES}

@@ -2,10 +2,15 @@
 
 An interpreter that links OpenSSL statically hides its functions. Kernels then call back into the
 cryptography package, which is several times slower.
+
+All keys of an operation share one OpenSSL context, so only one thread may use this module. Setting
+the key for each datagram takes less time than the cache misses in a context per key.
 """
 
 import _hashlib
 import ctypes
+import functools
+import struct
 import weakref
 from collections.abc import Callable
 from enum import Enum, auto
@@ -16,8 +21,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM, AESGCM
 from numpy.typing import NDArray
 
-from polefuse.jit import inline_kernel, kernel
-from polefuse.native.calls import declare_function
+from polefuse.jit import inline_kernel, internal_kernel, kernel
+from polefuse.native.calls import declare_function, load_pointer
 from polefuse.wire.crypto import FULL_TAG_BYTES, NONCE_BYTES
 from polefuse.wire.sizes import UPLOAD_TAG_BYTES
 
@@ -25,13 +30,17 @@ Bytes = NDArray[np.uint8]
 
 _SET_NONCE_LENGTH, _GET_TAG, _SET_TAG = 0x9, 0x10, 0x11  # EVP_CTRL_AEAD_*
 _KEEP_DIRECTION: Final = -1
+_CIPHER_RECORD: Final = struct.Struct("P16s")  # to which a handle points: the context and the key
+_KEY_OFFSET: Final = struct.calcsize("P")
+COUNTER_BLOCK_BYTES: Final = 16
+FIRST_COUNTER: Final = 2  # With it, counter mode is AES-GCM without the tag.
 
 
 def _load_openssl() -> Any:
     """Return the library, or None if its functions are not visible."""
     library = ctypes.PyDLL(getattr(_hashlib, "__file__", None))
     try:
-        for name in ("EVP_CIPHER_CTX_new", "EVP_aes_128_ccm", "EVP_aes_128_gcm"):
+        for name in ("EVP_CIPHER_CTX_new", "EVP_aes_128_ccm", "EVP_aes_128_gcm", "EVP_aes_128_ctr"):
             getattr(library, name).restype = ctypes.c_void_p
     except AttributeError:
         return None
@@ -77,38 +86,64 @@ class Operation(Enum):
     ENCRYPT_CCM = auto()
     ENCRYPT_GCM = auto()
     DECRYPT_GCM = auto()
+    APPLY_CTR = auto()
+
+
+_CCM_OPERATIONS: Final = Operation.DECRYPT_CCM, Operation.ENCRYPT_CCM
+_DECRYPTIONS: Final = Operation.DECRYPT_CCM, Operation.DECRYPT_GCM
+
+
+@functools.cache
+def _get_context(operation: Operation, ccm_tag_bytes: int) -> int:
+    """Return the address of the EVP_CIPHER_CTX of operation, which is never freed."""
+    is_ccm, is_ctr = operation in _CCM_OPERATIONS, operation is Operation.APPLY_CTR
+    mode = getattr(_openssl, f"EVP_aes_128_{'ccm' if is_ccm else 'ctr' if is_ctr else 'gcm'}")()
+    address: int = _openssl.EVP_CIPHER_CTX_new()
+    context, encrypts = ctypes.c_void_p(address), operation not in _DECRYPTIONS
+    if not (
+        address
+        and _openssl.EVP_CipherInit_ex(context, ctypes.c_void_p(mode), None, None, None, encrypts)
+        and (is_ctr or _openssl.EVP_CIPHER_CTX_ctrl(context, _SET_NONCE_LENGTH, NONCE_BYTES, None))
+        and (not is_ccm or _openssl.EVP_CIPHER_CTX_ctrl(context, _SET_TAG, ccm_tag_bytes, None))
+    ):
+        raise OSError("OpenSSL cannot create an AES-128 context")
+    return address
+
+
+def _build_fallback(
+    key: bytes, operation: Operation, ccm_tag_bytes: int
+) -> Callable[[bytes, bytes, bytes], bytes]:
+    cipher = AESCCM(key, ccm_tag_bytes) if operation in _CCM_OPERATIONS else AESGCM(key)
+    if operation is Operation.APPLY_CTR:
+        return lambda nonce, data, _: cipher.encrypt(nonce, data, None)[: len(data)]
+    return cipher.decrypt if operation in _DECRYPTIONS else cipher.encrypt
 
 
 class NativeCipher:
     """A 16-byte key. handle is nonzero, and valid only while this object is referenced."""
 
-    __slots__ = ("__weakref__", "handle")
+    __slots__ = ("__weakref__", "_record", "handle")
 
     def __init__(
         self, key: bytes, operation: Operation, ccm_tag_bytes: int = UPLOAD_TAG_BYTES
     ) -> None:
-        is_gcm = operation in (Operation.ENCRYPT_GCM, Operation.DECRYPT_GCM)
-        encrypts = operation in (Operation.ENCRYPT_GCM, Operation.ENCRYPT_CCM)
+        if len(key) != _CIPHER_RECORD.size - _KEY_OFFSET:
+            raise ValueError(f"key has {len(key)} bytes, expected 16")
         if _openssl is None:
             self.handle = -id(self)
-            cipher = AESGCM(key) if is_gcm else AESCCM(key, ccm_tag_bytes)
-            _fallback_functions[self.handle] = cipher.encrypt if encrypts else cipher.decrypt
+            _fallback_functions[self.handle] = _build_fallback(key, operation, ccm_tag_bytes)
             weakref.finalize(self, _fallback_functions.pop, self.handle)
             return
-        self.handle = _openssl.EVP_CIPHER_CTX_new()
-        context = ctypes.c_void_p(self.handle)
-        weakref.finalize(self, _openssl.EVP_CIPHER_CTX_free, context)
-        mode = _openssl.EVP_aes_128_gcm() if is_gcm else _openssl.EVP_aes_128_ccm()
-        if not (
-            self.handle
-            and _openssl.EVP_CipherInit_ex(
-                context, ctypes.c_void_p(mode), None, None, None, encrypts
-            )
-            and _openssl.EVP_CIPHER_CTX_ctrl(context, _SET_NONCE_LENGTH, NONCE_BYTES, None)
-            and (is_gcm or _openssl.EVP_CIPHER_CTX_ctrl(context, _SET_TAG, ccm_tag_bytes, None))
-            and _openssl.EVP_CipherInit_ex(context, None, None, key, None, encrypts)
-        ):
-            raise OSError("OpenSSL cannot create an AES-128 context")
+        record = _CIPHER_RECORD.pack(_get_context(operation, ccm_tag_bytes), key)
+        self._record = ctypes.create_string_buffer(record)
+        self.handle = ctypes.addressof(self._record)
+
+
+@internal_kernel
+def _start_message(handle: int, nonce: int) -> bool:
+    """Set the key of handle and the nonce at that address."""
+    key = handle + _KEY_OFFSET
+    return bool(_initialize(load_pointer(handle), 0, 0, key, nonce, _KEEP_DIRECTION) == 1)
 
 
 @kernel
@@ -134,13 +169,13 @@ def decrypt_ccm(
             )
             == 1
         )
-    length = len(sealed) - tag_bytes
+    context, length = load_pointer(handle), len(sealed) - tag_bytes
     is_authentic = bool(
-        _initialize(handle, 0, 0, 0, nonce.ctypes.data, _KEEP_DIRECTION) == 1
-        and _control(handle, _SET_TAG, tag_bytes, sealed[length:].ctypes.data) == 1
-        and _update(handle, 0, count, 0, length) == 1
-        and _update(handle, 0, count, header.ctypes.data, len(header)) == 1
-        and _update(handle, target, count, source, length) == 1
+        _start_message(handle, nonce.ctypes.data)
+        and _control(context, _SET_TAG, tag_bytes, sealed[length:].ctypes.data) == 1
+        and _update(context, 0, count, 0, length) == 1
+        and _update(context, 0, count, header.ctypes.data, len(header)) == 1
+        and _update(context, target, count, source, length) == 1
     )
     if not is_authentic:
         _clear_errors()  # The ssl module would take them for those of a TLS connection.
@@ -156,14 +191,31 @@ def encrypt_ccm(
     pointers, length = (nonce.ctypes.data, header.ctypes.data), len(body)
     if handle < 0:
         _call_fallback(handle, pointers[0], pointers[1], len(header), source, length, target)
-    elif not (
-        _initialize(handle, 0, 0, 0, pointers[0], _KEEP_DIRECTION) == 1
-        and _update(handle, 0, count, 0, length) == 1
-        and _update(handle, 0, count, pointers[1], len(header)) == 1
-        and _update(handle, target, count, source, length) == 1
-        and _control(handle, _GET_TAG, len(sealed) - length, sealed[length:].ctypes.data) == 1
+        return
+    context = load_pointer(handle)
+    if not (
+        _start_message(handle, pointers[0])
+        and _update(context, 0, count, 0, length) == 1
+        and _update(context, 0, count, pointers[1], len(header)) == 1
+        and _update(context, target, count, source, length) == 1
+        and _control(context, _GET_TAG, len(sealed) - length, sealed[length:].ctypes.data) == 1
     ):
         raise OSError("AES-CCM encryption failed")
+
+
+@kernel
+def apply_ctr(
+    handle: int, counter_block: Bytes, data: Bytes, output: Bytes, scratch: Bytes
+) -> None:
+    """Write data plus the keystream to output. counter_block is a nonce, then FIRST_COUNTER."""
+    block, source, target = counter_block.ctypes.data, data.ctypes.data, output.ctypes.data
+    if handle < 0:
+        _call_fallback(handle, block, block, 0, source, len(data), target)
+    elif not (
+        _start_message(handle, block)
+        and _update(load_pointer(handle), target, scratch.ctypes.data, source, len(data)) == 1
+    ):
+        raise OSError("AES-CTR encryption failed")
 
 
 @kernel
@@ -175,13 +227,14 @@ def _run_gcm(handle: int, sealed: Bytes, header_bytes: int, scratch: Bytes, encr
     if handle < 0:
         length += 0 if encrypts else FULL_TAG_BYTES
         return bool(_call_fallback(handle, nonce, header, header_bytes, body, length, body) == 1)
+    context = load_pointer(handle)
     return bool(
-        _initialize(handle, 0, 0, 0, nonce, _KEEP_DIRECTION) == 1
-        and _update(handle, 0, count, header, header_bytes) == 1
-        and _update(handle, body, count, body, length) == 1
-        and (encrypts or _control(handle, _SET_TAG, FULL_TAG_BYTES, tag) == 1)
-        and _finalize(handle, tag, count) == 1
-        and (not encrypts or _control(handle, _GET_TAG, FULL_TAG_BYTES, tag) == 1)
+        _start_message(handle, nonce)
+        and _update(context, 0, count, header, header_bytes) == 1
+        and _update(context, body, count, body, length) == 1
+        and (encrypts or _control(context, _SET_TAG, FULL_TAG_BYTES, tag) == 1)
+        and _finalize(context, tag, count) == 1
+        and (not encrypts or _control(context, _GET_TAG, FULL_TAG_BYTES, tag) == 1)
     )
 
 

@@ -7,15 +7,17 @@ import numpy as np
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import inline_kernel, kernel
 from polefuse.native.ciphers import (
+    COUNTER_BLOCK_BYTES,
+    FIRST_COUNTER,
     Bytes,
     NativeCipher,
     Operation,
+    apply_ctr,
     decrypt_ccm,
     encrypt_ccm,
-    encrypt_gcm,
 )
 from polefuse.wire.body import copy_bytes
-from polefuse.wire.crypto import FULL_TAG_BYTES, NONCE_BYTES, PoleKey
+from polefuse.wire.crypto import NONCE_BYTES, PoleKey
 from polefuse.wire.sizes import UPLOAD_HEADER_BYTES, UPLOAD_TAG_LENGTHS
 
 NONCE_PREFIX_BYTES: Final = NONCE_BYTES - UPLOAD_HEADER_BYTES
@@ -42,14 +44,15 @@ class BootCiphers:
             )
         ]
         if mask_key:
-            self._ciphers.append(NativeCipher(mask_key, Operation.ENCRYPT_GCM))
+            self._ciphers.append(NativeCipher(mask_key, Operation.APPLY_CTR))
         self.handles = (*(cipher.handle for cipher in self._ciphers), 0, 0)[:3]
 
 
 @inline_kernel
 def allocate_buffers() -> tuple[Bytes, Bytes]:
     """Return the first two of Buffers."""
-    scratch = np.empty(NONCE_BYTES + MAX_DATAGRAM_WIRE_BYTES + FULL_TAG_BYTES, np.uint8)
+    scratch = np.empty(COUNTER_BLOCK_BYTES + MAX_DATAGRAM_WIRE_BYTES, np.uint8)
+    scratch[:COUNTER_BLOCK_BYTES], scratch[COUNTER_BLOCK_BYTES - 1] = 0, FIRST_COUNTER
     return np.empty(NONCE_BYTES + 8, np.uint8), scratch
 
 
@@ -66,12 +69,13 @@ def write_context(context: Bytes, frame: int, datagram: Bytes, node: int) -> Non
 def _apply_mask(mask_cipher: int, tag_bytes: int, sealed: Bytes, buffers: Buffers) -> Bytes:
     """Return sealed in the scratch space, with the mask added to or removed from its body."""
     context, scratch, _ = buffers
-    end = NONCE_BYTES + copy_bytes(sealed[:-tag_bytes], scratch[NONCE_BYTES:])
+    body, tag, output = sealed[:-tag_bytes], sealed[-tag_bytes:], scratch[COUNTER_BLOCK_BYTES:]
     if mask_cipher:
-        copy_bytes(sealed[-tag_bytes:], scratch)
-        copy_bytes(context[tag_bytes:NONCE_BYTES], scratch[tag_bytes:])
-        encrypt_gcm(mask_cipher, scratch[: end + FULL_TAG_BYTES], NONCE_BYTES, context[-4:])
-    return scratch[NONCE_BYTES : end + copy_bytes(sealed[-tag_bytes:], scratch[end:])]
+        copy_bytes(context[copy_bytes(tag, scratch) : NONCE_BYTES], scratch[tag_bytes:])
+        apply_ctr(mask_cipher, scratch, body, output, context[-4:])
+    else:
+        copy_bytes(body, output)
+    return output[: len(body) + copy_bytes(tag, output[len(body) :])]
 
 
 @kernel

@@ -30,6 +30,13 @@ class ServingStatus(msgspec.Struct, frozen=True):
     outcome_bytes: int  # the stored size of the frames in latency_counts
 
 
+class ReplicaWork(msgspec.Struct, frozen=True):
+    """The share of a core that a replica has recently needed, on a worker of slowness 1."""
+
+    current: float = 0.0
+    failovers: dict[int, float] = {}  # what the loss of each other member would add, by node ID
+
+
 class HostedSectorStatus(msgspec.Struct, frozen=True):
     """The replica of sector id on one of the node's workers."""
 
@@ -37,6 +44,7 @@ class HostedSectorStatus(msgspec.Struct, frozen=True):
     worker: int
     state: SectorStatus
     serving: ServingStatus
+    work: ReplicaWork = ReplicaWork()
 
     @property
     def replication(self) -> ReplicaStatus:
@@ -69,6 +77,9 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     fetched_history_bytes: int = 0  # It shows progress within a segment, which the lag does not.
     # The sectors that this machine has hosted since their addition to the site.
     added_sector_ids: tuple[int, ...] = ()
+    # The time that it needs for a unit of ReplicaWork, with and without its waits for a core.
+    slowness: float = 0.0
+    cpu_slowness: float = 0.0
 
 
 class DiskUsage(msgspec.Struct, frozen=True):
@@ -140,3 +151,4 @@ class NodeStatus(msgspec.Struct, frozen=True):
     configuration: ConfigurationStatus = ConfigurationStatus()
     # The Unix time at which the last complete `polefuse backup` of the node began; 0 without one.
     last_backup_s: float = 0
+    core_count: int = 1  # on which the node may run

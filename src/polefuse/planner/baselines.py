@@ -198,9 +198,10 @@ class SectorTopKPolicy(EqualSharePolicy):
         self._scores = np.zeros((layout.pole_count, 1)) + MAX_PRIORITY - _RANKS
 
     def observe_frame(self, feedback: Feedback) -> None:
-        poles = np.flatnonzero(feedback.summaries.is_valid)
-        content = feedback.batch.summaries[poles].astype(np.float64)
-        token_counts = feedback.summaries.is_sent[poles].sum(axis=1) + content[:, 0]
+        poles = np.flatnonzero(feedback.summaries.is_valid[feedback.poles])
+        rows = poles + feedback.poles.start
+        content = feedback.batch.summaries[rows].astype(np.float64)
+        token_counts = feedback.summaries.is_sent[rows].sum(axis=1) + content[:, 0]
         quantiles = content[:, 1 : 1 + SALIENCE_QUANTILE_COUNT]
         # Interpolate between the quantiles, and extrapolate for tokens that may appear.
         last_ranks = np.maximum(token_counts - 1, 1)[:, None]
@@ -238,12 +239,14 @@ class FillingPolicy(EqualSharePolicy):
 
     def observe_frame(self, feedback: Feedback) -> None:
         batch, layout = feedback.batch, self._layout
-        tokens = batch.pole_rows, batch.token_indices
-        local_m = batch.measurements.position_xy_m @ np.array([1, 1j])
-        origins_m = layout.pole_xy_m[batch.pole_rows] @ np.array([1, 1j])
-        rotations = np.exp(1j * layout.pole_heading_rad)[batch.pole_rows]
+        rows = feedback.select_rows(batch.pole_rows)
+        poles = batch.pole_rows[rows] - feedback.poles.start
+        tokens = poles, batch.token_indices[rows]
+        local_m = batch.measurements.position_xy_m[rows] @ np.array([1, 1j])
+        origins_m = layout.pole_xy_m[poles] @ np.array([1, 1j])
+        rotations = np.exp(1j * layout.pole_heading_rad)[poles]
         self._locations_m[tokens] = origins_m + rotations * local_m
-        log_odds = batch.measurements.objectness_log_ratio + self._bundle.object_log_odds
+        log_odds = batch.measurements.objectness_log_ratio[rows] + self._bundle.object_log_odds
         self._confidences[tokens] = (1 + np.tanh(log_odds / 2)) / 2
         self._named_frames[tokens] = np.maximum(self._named_frames[tokens], batch.frame)
 

@@ -75,7 +75,7 @@ def update_min_delay(link: Record, delay_ns: int) -> None:
     link["min_delay_ns"] = max(min(delay_ns, previous_ns + _DELAY_DRIFT_NS), 1)
 
 
-@kernel
+@internal_kernel
 def predict_first_batch_ns(
     links: Records,
     byte_limits: NDArray[np.int64],
@@ -103,12 +103,14 @@ def is_nearly_complete(
     links: Records,
     uploads: Records,
     has_arrived: NDArray[np.bool_],
+    has_any_arrived: bool,
     evidence_ages: NDArray[np.int64],
     arrival_probability: float,
 ) -> bool:
     """Return whether enough uploads have arrived, and no intersection is about to abstain.
 
-    evidence_ages holds the frames since each intersection's newest upload.
+    The arrays cover one radio sector, and has_any_arrived its whole shard. evidence_ages holds the
+    frames since each intersection's newest upload.
     """
     expected_count = arrived_count = 0
     is_awaited = np.zeros(len(evidence_ages), np.bool_)
@@ -128,6 +130,6 @@ def is_nearly_complete(
         is_due = (
             age >= EVIDENCE_WINDOW_FRAMES if is_expected[row] else age == EVIDENCE_WINDOW_FRAMES
         )
-        if is_awaited[row] and (is_due or not arrived_count):
+        if is_awaited[row] and (is_due or not has_any_arrived):
             return False
     return arrived_count >= COMPLETE_FRACTION * arrival_probability * expected_count

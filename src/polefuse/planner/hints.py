@@ -23,7 +23,8 @@ HINT_HEADER: Final = np.dtype(
         ("min_priority", "u1"),  # a token below it is not worth its bytes
         ("base_priority", "u1"),  # of level 0
         ("max_range_m", "u1"),
-        ("age_bonus_percent", "u1"),  # of a token's value, per frame since the token was sent
+        # Of a token's value, per frame since it was sent. With RANK_BY_VALUE, see get_range_m.
+        ("age_bonus_percent", "u1"),
         ("min_confidence_percent", "u1"),  # of a token that is sent
         ("refresh_frames", "u1"),  # a token unsent for this long is worth its bytes; 0: no limit
         ("skip_mask", "<u2"),  # bit frame % SKIP_PERIOD_FRAMES: the pole leaves that grant unused
@@ -96,6 +97,15 @@ def read_level(hint: NDArray[np.uint8], position: int) -> int:
 def get_summary_prefix_bytes(ranking: int) -> int:
     """Return the number of summary bytes before the bitmap."""
     return 1 + SALIENCE_QUANTILE_COUNT if ranking == RANK_BY_SALIENCE else 1
+
+
+@inline_kernel
+def get_range_m(header: Any) -> int:
+    """Return the range_m of the pole's intersection, or 0 for the default.
+
+    It takes a field that RANK_BY_VALUE does not use, so released agents ignore it.
+    """
+    return int(header["age_bonus_percent"]) if header["ranking"] == RANK_BY_VALUE else 0
 
 
 def get_hint_headers(hints: NDArray[np.uint8]) -> NDArray[Any]:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
+from polefuse.fusion.distant_areas import build_distant_areas
 from polefuse.planner.allocation import RATE, Prices, grant_tokens, open_senders
 from polefuse.planner.candidates import build_candidates, tabulate_decays
 from polefuse.planner.grants import write_hints, write_limits, write_token_rates
@@ -27,7 +28,12 @@ from polefuse.planner.parameters import (
 )
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.ranges import compute_ranges_m, extend_ranges
-from polefuse.planner.senders import build_senders, create_pole_histories, record_grants
+from polefuse.planner.senders import (
+    build_senders,
+    create_pole_histories,
+    record_answers,
+    record_grants,
+)
 from polefuse.planner.targets import SLOT_HISTORY, build_targets, record_pending
 from polefuse.planner.tracked_tokens import count_seeing_poles
 from polefuse.planner.value import Records
@@ -89,6 +95,7 @@ class MarginalPolicy(Policy):
 
     def __init__(self, layout: SectorLayout, bundle: ModelBundle, slot_count: int) -> None:
         self._layout, self._weights = layout, load_networks().slot
+        self._distant_areas = build_distant_areas(layout, np.zeros(2))
         self._rules = rules = read_parameters(GrantRules, bundle.planner_parameters)
         prior = read_parameters(SensorPrior, bundle.planner_parameters)
         self._rates, self._rate_table = _tabulate_rates(bundle, rules)
@@ -123,7 +130,9 @@ class MarginalPolicy(Policy):
 
     def observe_frame(self, feedback: Feedback) -> None:
         batch = feedback.batch
-        self._pole_histories["answered_frame"][batch.arrivals.pole_rows] = batch.frame
+        record_answers(
+            self._pole_histories, batch.arrivals.pole_rows, feedback.poles.start, batch.frame
+        )
 
     def _predict_tokens(
         self, request: PlanRequest, decays: Records, token_count: float, send_probability: float
@@ -134,6 +143,7 @@ class MarginalPolicy(Policy):
             request.slots,
             count_seeing_poles(tracked, len(histories)),
             self._layout.intersection_xy_m,
+            self._distant_areas,
             histories,
             self._weights,
             frames,
@@ -154,7 +164,7 @@ class MarginalPolicy(Policy):
         self.allocation = Allocation(senders, demands, targets, candidates)
 
     def _share_budget(self, plan: Plan, request: PlanRequest) -> NDArray[np.int64]:
-        """Give every pole a repeatable equal share. SectorPlanner removes the silent ones."""
+        """Give every pole a repeatable equal share. UplinkPlanner removes the silent ones."""
         self._predict_tokens(
             request, self._window_decays, np.inf, self._rules.window_send_probability
         )

@@ -4,7 +4,7 @@ from enum import IntEnum
 
 
 class PlanMode(IntEnum):
-    """Modes by decreasing cost and accuracy: see docs/internals/planner.md."""
+    """Modes by decreasing cost and accuracy: see the docstring of this package."""
 
     NORMAL = 0
     ECONOMY = 1  # standing grants, under which poles upload in alternate frames

@@ -1,4 +1,4 @@
-"""The interface between SectorPlanner and the policy that chooses tokens."""
+"""The interface between UplinkPlanner and the policy that chooses tokens."""
 
 from typing import NamedTuple, Protocol
 
@@ -32,10 +32,15 @@ class Feedback(NamedTuple):
 
     batch: FrameBatch
     summaries: Summaries
+    poles: slice  # the rows of batch and summaries that are the policy's own
+
+    def select_rows(self, pole_rows: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return the indices of those of pole_rows that are in poles."""
+        return np.flatnonzero((pole_rows >= self.poles.start) & (pole_rows < self.poles.stop))
 
 
 class Policy(Protocol):
-    """Chooses the tokens, rates and hints of a plan. SectorPlanner adds the send times."""
+    """Chooses the tokens, rates and hints of a radio sector. UplinkPlanner adds send times."""
 
     def draft_plan(self, request: PlanRequest) -> tuple[Plan, NDArray[np.int64]]:
         """Return a plan within request.budget_bytes, and the bytes each pole is likely to send."""

@@ -1,6 +1,6 @@
 """The range up to which a pole has to send tokens, so that they cover its intersection."""
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import SCORED_RADIUS_M
-from polefuse.planner.hints import get_hint_headers
+from polefuse.planner.hints import RANK_BY_VALUE, get_hint_headers
 from polefuse.wire.long_range import MAX_LONG_RANGE_M, has_long_range_code
 from polefuse.wire.plan import Plan
 
@@ -19,9 +19,25 @@ _MAX_CODED_RANGE_M: Final = 150
 _TRACKING_MARGIN_M: Final = 10.0
 
 
+class PoleRanges(NamedTuple):
+    """The ranges in each pole's hints."""
+
+    limits_m: NDArray[np.uint8]  # [pole], the lowest max_range_m
+    published_m: NDArray[np.uint8] | None  # [pole], see get_range_m; None if all are 0
+
+
+def _list_published_ranges_m(layout: SectorLayout) -> NDArray[np.float64]:
+    """Return [pole]: the range_m of its intersection, or 0 for the default."""
+    ranges_m = np.zeros(layout.intersection_count)
+    for item in layout.ranges:
+        ranges_m[item.row] = item.range_m
+    return ranges_m[layout.pole_intersection_rows]
+
+
 def _compute_far_edges_m(layout: SectorLayout) -> NDArray[np.float64]:
     offsets_xy_m = layout.pole_xy_m - layout.intersection_xy_m[layout.pole_intersection_rows]
-    return np.asarray(np.hypot(*offsets_xy_m.T) + SCORED_RADIUS_M)
+    radii_m = np.maximum(_list_published_ranges_m(layout), SCORED_RADIUS_M)
+    return np.asarray(np.hypot(*offsets_xy_m.T) + radii_m)
 
 
 def find_long_range_poles(layout: SectorLayout, bundle: ModelBundle) -> NDArray[np.bool_]:
@@ -29,17 +45,23 @@ def find_long_range_poles(layout: SectorLayout, bundle: ModelBundle) -> NDArray[
     return (_compute_far_edges_m(layout) > _MAX_FITTED_RANGE_M) & has_long_range_code(bundle)
 
 
-def compute_ranges_m(layout: SectorLayout, bundle: ModelBundle) -> NDArray[np.uint8]:
-    """Return each pole's lowest max_range_m."""
+def compute_ranges_m(layout: SectorLayout, bundle: ModelBundle) -> PoleRanges:
+    """Return the ranges with which the poles cover their intersections."""
     ranges_m = _compute_far_edges_m(layout) + _TRACKING_MARGIN_M
     limit_m = MAX_LONG_RANGE_M if has_long_range_code(bundle) else _MAX_CODED_RANGE_M
-    return np.minimum(ranges_m, limit_m).astype(np.uint8)
+    published_m = np.ceil(_list_published_ranges_m(layout)).astype(np.uint8)
+    limits_m = np.minimum(ranges_m, limit_m).astype(np.uint8)
+    return PoleRanges(limits_m, published_m if layout.ranges else None)
 
 
-def extend_ranges(plan: Plan, ranges_m: NDArray[np.uint8]) -> None:
-    """Raise max_range_m in the hints of plan to ranges_m."""
-    limits_m = get_hint_headers(plan.hints)["max_range_m"]
-    np.maximum(limits_m, ranges_m, out=limits_m, where=plan.hint_lengths > 0)
+def extend_ranges(plan: Plan, ranges: PoleRanges) -> None:
+    """Store ranges in the hints of plan."""
+    headers = get_hint_headers(plan.hints)
+    limits_m = headers["max_range_m"]
+    np.maximum(limits_m, ranges.limits_m, out=limits_m, where=plan.hint_lengths > 0)
+    if ranges.published_m is not None:
+        has_field = (plan.hint_lengths > 0) & (headers["ranking"] == RANK_BY_VALUE)
+        np.copyto(headers["age_bonus_percent"], ranges.published_m, where=has_field)
 
 
 def remove_long_ranges(plan: Plan, is_legacy: NDArray[np.bool_]) -> Plan:

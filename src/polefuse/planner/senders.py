@@ -94,3 +94,13 @@ def record_grants(histories: Records, senders: Records, frame: int) -> None:
         if senders[pole]["is_open"] and frame > history["granted_frame"]:
             history["earlier_granted_frame"] = history["granted_frame"]
             history["granted_frame"] = frame
+
+
+@kernel
+def record_answers(
+    histories: Records, pole_rows: NDArray[np.int64], first_row: int, frame: int
+) -> None:
+    """Add the uploads of pole_rows to histories, which start at first_row."""
+    for row in pole_rows:
+        if 0 <= row - first_row < len(histories):
+            histories[row - first_row]["answered_frame"] = frame

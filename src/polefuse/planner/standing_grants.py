@@ -28,7 +28,7 @@ from polefuse.planner.parameters import (
     read_parameters,
 )
 from polefuse.planner.protection import add_repeats
-from polefuse.planner.radio import RadioEstimate
+from polefuse.planner.radio import UplinkEstimate
 from polefuse.planner.ranges import compute_ranges_m, extend_ranges
 from polefuse.planner.summaries import MAX_SUMMARY_BYTES
 from polefuse.planner.thinning import compute_skip_masks
@@ -135,7 +135,7 @@ class StandingGrants:
         self,
         layout: SectorLayout,
         bundle: ModelBundle,
-        radio: RadioEstimate,
+        radio: UplinkEstimate,
         extra_header_bytes: int,
     ) -> None:
         self._layout, self._radio = layout, radio

@@ -7,8 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PLAN_LEAD_FRAMES, SCORED_RADIUS_M
+from polefuse.fusion.distant_areas import DistantAreas
 from polefuse.fusion.interface import SlotView
 from polefuse.jit import internal_kernel, kernel
+from polefuse.planner.distant_targets import describe_distant_targets
 from polefuse.planner.networks import Weights, evaluate_network
 from polefuse.planner.value import ACROSS, ALONG, ASPECT_COUNT, TARGET, Record, Records
 
@@ -119,6 +121,7 @@ def build_targets(
     slots: SlotView,
     pole_counts: NDArray[np.int8],
     intersection_xy_m: NDArray[np.float64],
+    distant_areas: DistantAreas,
     histories: Records,
     weights: Weights,
     frames: tuple[int, int],
@@ -142,6 +145,7 @@ def build_targets(
         _describe_history(features, histories[slot], slots, slot, frame)
         features["bias"], features["pole_count"] = 1, 3 / (1 + pole_counts[slot]) - 1
         object_counts[row] += slots.existence[slot] * (features["outside_distance"] < 1)
+    factors = describe_distant_targets(distant_areas, slots, targets, table, object_counts)
     supply = math.log(min(max(token_count / (object_counts.sum() + 1), 0.1), 4.0))
     for features in table:
         features["supply"] = supply
@@ -149,7 +153,7 @@ def build_targets(
     outputs = evaluate_network(weights, inputs)
     for position, target in enumerate(targets):
         for aspect in range(ASPECT_COUNT):
-            target["losses"][aspect] = math.exp(outputs[aspect, position])
+            target["losses"][aspect] = factors[position] * math.exp(outputs[aspect, position])
             target["scales"][aspect] = math.exp(outputs[ASPECT_COUNT + aspect, position])
     return targets, inputs, object_counts
 

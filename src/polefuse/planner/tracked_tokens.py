@@ -104,6 +104,29 @@ def count_seeing_poles(tracked: TrackedTokens, slot_count: int) -> NDArray[np.in
 
 
 @kernel
+def select_own_slots(
+    tracked: TrackedTokens,
+    pole_intersection_rows: NDArray[np.int64],
+    first_row: int,
+    is_active: NDArray[np.bool_],
+    intersection_rows: NDArray[np.int64],
+) -> tuple[NDArray[np.bool_], NDArray[np.int64]]:
+    """Return is_active and intersection_rows for the radio sector that starts at first_row.
+
+    A slot of another sector that one of its poles tracks counts for that pole's intersection,
+    whose result must not depend on the other sector's radio.
+    """
+    rows, row_count = intersection_rows - first_row, pole_intersection_rows.max() + 1
+    is_own = is_active & (rows >= 0) & (rows < row_count)
+    for pole, mask in enumerate(tracked.masks):
+        for index in range(TOKENS_PER_POLE):
+            slot = tracked.tokens[pole, index]["slot"]
+            if mask >> index & 1 and is_active[slot] and not is_own[slot]:
+                is_own[slot], rows[slot] = True, pole_intersection_rows[pole]
+    return is_own, rows
+
+
+@kernel
 def record_late_tokens(
     tracked: TrackedTokens, frame: int, pole_rows: NDArray[np.int64], indices: NDArray[np.int64]
 ) -> None:

@@ -1,4 +1,4 @@
-"""Validates what a detector reports. docs/operating/recordings.md describes the format."""
+"""Validates what a detector reports. docs/connect/detectors.md describes the format."""
 
 import math
 import time

@@ -12,6 +12,7 @@ from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.overlap import find_duplicates
 from polefuse.pole.tracker import LIKELY_SALIENCE, TrackedView
 from polefuse.pole.tracks import NO_ROW
+from polefuse.wire.field_of_view import find_inner_points
 from polefuse.wire.view_code import (
     AGE_STEP_NS,
     MAX_EVIDENCE_AGE_NS,
@@ -148,13 +149,30 @@ def take_view(pole_view: PoleView, frame_ns: int) -> tuple[int, TrackedView | No
     code = min(age_codes.values())
     if len(states) > 1:
         lag_steps = {key: age - code for key, age in age_codes.items()}
-        view = _select_images(view, states, lag_steps)
-        _withhold_doubtful_tokens(view, pole_view.sources, frame_ns)
+        blind_masks = _compute_blind_masks(view, pole_view.sources)
+        view = _select_images(view, states, lag_steps, blind_masks)
+        _withhold_doubtful_tokens(view, pole_view.sources, frame_ns, blind_masks)
     return code | is_truncated * TRUNCATED_FLAG, view
 
 
+def _compute_blind_masks(
+    view: TrackedView, images: tuple[Image | ViewState, ...]
+) -> NDArray[np.int64]:
+    """Return, per token index, a bit for each sensor whose declared polygons all exclude it."""
+    tokens = view.tokens if view.newest_tokens is None else view.newest_tokens
+    masks = np.zeros(len(tokens), np.int64)
+    for sensor, image in enumerate(images):
+        if isinstance(image, Image) and (field_m := image.encoded.field_of_view_m):
+            faced = [find_inner_points(item, tokens["position_m"]) for item in {*field_m} if item]
+            masks |= np.logical_not(np.any(faced, axis=0)) << sensor
+    return masks
+
+
 def _select_images(
-    view: TrackedView, states: list[ViewState], lag_steps: Mapping[int, int]
+    view: TrackedView,
+    states: list[ViewState],
+    lag_steps: Mapping[int, int],
+    blind_masks: NDArray[np.int64],
 ) -> TrackedView:
     """Return view with the tokens of the sensors in lag_steps only, and without duplicates."""
     tokens, sources = view.tokens.copy(), view.sources.copy()
@@ -165,7 +183,7 @@ def _select_images(
     sources["lag_steps"] = np.array([lag_steps.get(key, 0) for key in range(len(states))])[sensors]
     is_withheld = token_states != ViewState.NEW_IMAGE
     tokens["source_row"][is_withheld] = NO_ROW
-    is_duplicate = find_duplicates(tokens, sources)
+    is_duplicate = find_duplicates(tokens, sources, blind_masks)
     sources["is_held"] |= is_duplicate
     sources["is_duplicate"] = is_duplicate
     is_withheld |= is_duplicate
@@ -174,7 +192,10 @@ def _select_images(
 
 
 def _withhold_doubtful_tokens(
-    view: TrackedView, images: tuple[Image | ViewState, ...], frame_ns: int
+    view: TrackedView,
+    images: tuple[Image | ViewState, ...],
+    frame_ns: int,
+    blind_masks: NDArray[np.int64],
 ) -> None:
     """Remove from view the doubtful tokens of candidates that another sensor holds as likely.
 
@@ -188,6 +209,6 @@ def _withhold_doubtful_tokens(
     ages_ns = [frame_ns - item.capture_ns if isinstance(item, Image) else 0 for item in images]
     age_steps = np.clip(ages_ns, 0, MAX_EVIDENCE_AGE_NS) // AGE_STEP_NS
     sources["lag_steps"] = age_steps[sources["sensor"]]
-    is_duplicate = is_sent & ~is_likely & find_duplicates(tokens, sources)
+    is_duplicate = is_sent & ~is_likely & find_duplicates(tokens, sources, blind_masks)
     view.sources["is_held"] |= is_duplicate
     view.tokens["source_row"][is_duplicate], view.tokens["salience"][is_duplicate] = NO_ROW, 0

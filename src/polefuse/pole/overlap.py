@@ -35,14 +35,19 @@ def _find_class_group(token: Record) -> int:
 
 
 @internal_kernel
-def _compute_cost(first: Record, second: Record, lag_s: float) -> float:
-    """Return how far apart the tokens are, if second is lag_s older than first."""
+def _compute_cost(first: Record, second: Record, lag_s: float, is_unshared: bool) -> float:
+    """Return how far apart the tokens are, if second is lag_s older than first.
+
+    If each lies outside the other sensor's field, as is_unshared says, they can only be parts of
+    a body on the border of both.
+    """
     velocity_m_s = (
         first.velocity_m_s if first.view_count > second.view_count else second.velocity_m_s
     )
     offset_m = first.position_m - second.position_m - lag_s * velocity_m_s
     variance_m2 = max(first.variance_m2, _SCATTER_FACTOR * first.scatter_m2)
     variance_m2 += max(second.variance_m2, _SCATTER_FACTOR * second.scatter_m2)
+    variance_m2 *= not is_unshared
     variance_m2 += _SPEED_VARIANCE_M2_S2 * lag_s**2
     group = _find_class_group(first)
     min_variance_m2 = _MIN_GATES_M[int(group > BUS)] ** 2 / _MAX_COST
@@ -59,10 +64,13 @@ def _rank_token(token: Record, source: Record) -> tuple[bool, float, float]:
 
 
 @kernel
-def find_duplicates(tokens: Records, sources: Records) -> NDArray[np.bool_]:
+def find_duplicates(
+    tokens: Records, sources: Records, blind_masks: NDArray[np.int64]
+) -> NDArray[np.bool_]:
     """Return, per index, whether another sensor has a better token of its candidate.
 
     A likely token precedes a doubtful one, then a newer one, and then a more salient one.
+    blind_masks has, per index, a bit for each sensor whose declared field excludes the token.
     """
     count = len(tokens)
     costs, pairs, pair_count = np.empty(count**2 // 2), np.empty(count**2 // 2, np.int64), 0
@@ -71,7 +79,10 @@ def find_duplicates(tokens: Records, sources: Records) -> NDArray[np.bool_]:
             is_used = tokens[second].source_row != NO_ROW
             if is_used and sources[first].sensor != sources[second].sensor:
                 lag_steps = float(sources[second].lag_steps) - float(sources[first].lag_steps)
-                cost = _compute_cost(tokens[first], tokens[second], lag_steps * _AGE_STEP_S)
+                is_unshared = blind_masks[first] >> sources[second].sensor & 1
+                is_unshared &= blind_masks[second] >> sources[first].sensor
+                lag_s = lag_steps * _AGE_STEP_S
+                cost = _compute_cost(tokens[first], tokens[second], lag_s, is_unshared > 0)
                 if cost < np.inf:
                     costs[pair_count], pairs[pair_count] = cost, first * count + second
                     pair_count += 1

@@ -7,7 +7,13 @@ import numpy as np
 
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S
 from polefuse.jit import internal_kernel
-from polefuse.planner.hints import PRICE_LEVEL, PRIORITIES_PER_LEVEL, compute_log_value
+from polefuse.planner.hints import (
+    CENTRE_STEP_M,
+    PRICE_LEVEL,
+    PRIORITIES_PER_LEVEL,
+    compute_log_value,
+    get_range_m,
+)
 from polefuse.planner.value import Record
 
 NO_LEVEL: Final = -1
@@ -15,6 +21,11 @@ MAX_AGE_FRAMES: Final = 30
 # The logarithms of values are centred on this, and divided by LOG_VALUE_SCALE.
 TYPICAL_LOG_VALUE: Final = -4.0
 LOG_VALUE_SCALE: Final = 2.0
+_MAX_RANGE_M: Final = 120.0
+# The network was fitted at the default range_m. It values a token in a longer one like a token at
+# this range, which is near the default's edge.
+_DISTANT_RANGE_M: Final = 45.0
+_TRACKING_MARGIN_M: Final = 10.0
 
 # The inputs of the token network, each roughly within -2 to 2.
 TOKEN_FEATURES: Final = np.dtype(
@@ -77,7 +88,12 @@ def describe_token(features: Record, state: Record, level: int, header: Record) 
         features.gain = features.has_gain * _scale_level(header, level)
     features.confidence, features.inverse_age = 4 * token.confidence - 3, 6 / (2 + token.view_count)
     features.variance = min(max(math.log(token.variance_m2), -3.0), 3.0)
-    features.range = min(token.range_m, 120.0) / 25 - 1.5
+    max_range_m, published_m = _MAX_RANGE_M, get_range_m(header)
+    if published_m:
+        centre_m = CENTRE_STEP_M * complex(header.centre_x, header.centre_y)
+        if abs(token.position_m - centre_m) <= published_m + _TRACKING_MARGIN_M:
+            max_range_m = _DISTANT_RANGE_M
+    features.range = min(token.range_m, max_range_m) / 25 - 1.5
     features.surprise = math.sqrt(token.surprise)
     features.has_camera, features.has_radar = token.has_camera, token.has_radar
     features.radial_speed = math.sqrt(min(abs(token.radial_speed_m_s), 16.0)) / 2

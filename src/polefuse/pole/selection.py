@@ -20,6 +20,7 @@ from polefuse.planner.hints import (
     UNLIMITED_RANGE,
     decode_priority,
     encode_priority,
+    get_range_m,
     get_summary_prefix_bytes,
     read_level,
 )
@@ -54,7 +55,7 @@ _CONFIRMING_TOKEN_COUNT: Final = 3
 _OVERDUE_VALUE: Final = 100.0  # exceeds the token network's values
 _LACKING_VALUE: Final = 1000.0  # of a candidate without a slot, which precedes every refresh
 # The margin covers the rounding of the centre and an error in the pole's surveyed pose.
-_RELEVANT_RADIUS_M: Final = SCORED_RADIUS_M + 5.0
+_RANGE_MARGIN_M: Final = 5.0
 # Objects count as missing for this long after an omission, in which fusion confirms them.
 OMISSION_FRAMES: Final = 10
 
@@ -63,7 +64,7 @@ TOKEN_STATE: Final = np.dtype(
         ("sent_frame", "i8"),
         ("seen_frame", "i8"),
         ("first_frame", "i8"),  # in which this candidate was seen
-        ("outside_frame", "i8"),  # the newest in which it was beyond _RELEVANT_RADIUS_M
+        ("outside_frame", "i8"),  # the newest in which it was beyond the published range
         ("current", TOKEN),  # in seen_frame
         ("sent", TOKEN),  # in sent_frame
         ("sent_count", "i4"),  # of this candidate
@@ -151,9 +152,10 @@ def _raise_overdue_values(
     header, levels = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0], _read_levels(hint)
     has_levels, is_missing = levels.max() > NO_LEVEL, np.zeros(TOKENS_PER_POLE, np.bool_)
     centre_m = CENTRE_STEP_M * complex(header["centre_x"], header["centre_y"])
+    radius_m = max(SCORED_RADIUS_M, get_range_m(header)) + _RANGE_MARGIN_M
     for row, index in enumerate(indices):
         state = states[index]
-        if centre_m != 0 and abs(state["current"]["position_m"] - centre_m) > _RELEVANT_RADIUS_M:
+        if centre_m != 0 and abs(state["current"]["position_m"] - centre_m) > radius_m:
             state["outside_frame"] = state["seen_frame"]
             continue
         if not _is_likely(state["current"]):

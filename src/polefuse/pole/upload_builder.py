@@ -136,6 +136,7 @@ def compile_pole_kernels(bundle: ModelBundle) -> None:
     skips_frame(grant.hint, 0)
     monitor.add_output(encoded, 0)
     assert monitor.newest.view is not None
-    find_duplicates(monitor.newest.view.tokens, monitor.newest.view.sources)
+    blind_masks = np.zeros(TOKENS_PER_POLE, np.int64)
+    find_duplicates(monitor.newest.view.tokens, monitor.newest.view.sources, blind_masks)
     for view in (monitor.newest.view, None):
         UploadBuilder(bundle).build_bodies(0, view, grant)

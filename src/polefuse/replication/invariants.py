@@ -1,4 +1,4 @@
-"""Stops a replica that contradicts the safety argument of docs/internals/replication.md."""
+"""Stops a replica that contradicts the safety argument in the docstring of this package."""
 
 
 class InvariantError(AssertionError):

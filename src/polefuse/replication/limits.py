@@ -5,8 +5,8 @@ from typing import Final
 from polefuse.constants import (
     DEADLINE_NS,
     FRAME_PERIOD_NS,
+    GRANT_WINDOW_FRAMES,
     MILLISECOND_NS,
-    PLAN_HORIZON_FRAMES,
     PLAN_LEAD_FRAMES,
     SECOND_NS,
 )
@@ -39,8 +39,13 @@ PEER_TIMEOUT_NS: Final = SECOND_NS
 # Assumed only by a replica that restarts and reaches one peer: see Fence.
 CLOCK_ERROR_BOUND_NS: Final = SECOND_NS
 
+# The window grants in the plan of frame g start by g + WINDOW_LEAD_FRAMES, so that uploads outlast
+# a stalled commit: see journal/stalled-commits.md.
+WINDOW_LEAD_FRAMES: Final = 4
+# The value of frame f holds grants up to f + GRANT_HORIZON_FRAMES.
+GRANT_HORIZON_FRAMES: Final = PLAN_LEAD_FRAMES + WINDOW_LEAD_FRAMES + GRANT_WINDOW_FRAMES - 1
 # The value of frame f names an owner, whose plan extends to f + PLAN_SCOPE_FRAMES.
-PLAN_SCOPE_FRAMES: Final = PLAN_LEAD_FRAMES + PLAN_HORIZON_FRAMES
+PLAN_SCOPE_FRAMES: Final = PLAN_LEAD_FRAMES + GRANT_HORIZON_FRAMES
 # An epoch that is decided in frame f starts at f + EPOCH_LEAD_FRAMES.
 EPOCH_LEAD_FRAMES: Final = 20
 # After a decided frame, grants and announced centres rely on its epochs for this many frames.
@@ -49,7 +54,9 @@ SEAL_RETRY_FRAMES: Final = 10
 # After late seals, the sealed frame is up to this many frames after the newest owned one.
 MAX_SEAL_LEAD_FRAMES: Final = 2 * ROUND_TIMEOUT_NS // FRAME_PERIOD_NS
 MIN_RETENTION_FRAMES: Final = 30
-assert MIN_RETENTION_FRAMES > EPOCH_LEAD_FRAMES > LIVE_FRAMES + PLAN_SCOPE_FRAMES
+assert MIN_RETENTION_FRAMES > EPOCH_LEAD_FRAMES and EPOCH_HORIZON_FRAMES >= GRANT_HORIZON_FRAMES
+# A sealed frame has had its last turn before any vote depends on its epoch.
+assert (EPOCH_LEAD_FRAMES - PLAN_SCOPE_FRAMES) * FRAME_PERIOD_NS >= LAST_TURN_NS
 
 CHECKPOINT_INTERVAL_NS: Final = 10 * SECOND_NS
 # History is written this long before a checkpoint is due, which then follows with few votes.

@@ -51,6 +51,7 @@ class Accept(_Message, frozen=True, tag=20):
     start_revision: int = 0  # of the epoch of span
     promised_incarnations: tuple[int, ...] = ()  # of the promises of phase 1
     is_witnessed: bool = False  # The proposer is a witness of span, and has accepted it.
+    is_decided: bool = False  # A quorum has accepted this ballot, and must now record a proof.
 
 
 class Accepted(_Message, frozen=True, tag=21):
@@ -61,6 +62,7 @@ class Accepted(_Message, frozen=True, tag=21):
     weight: int
     incarnation: int = 0  # of the voter
     losses: LossRecord = NO_LOSSES  # of the disk that holds the vote
+    is_decided: bool = False  # of the Accept
 
 
 class Reject(_Message, frozen=True, tag=5):
@@ -151,7 +153,8 @@ class OwnerHealth(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_slow: bool  # in the back-off after takeovers or an overload
     is_busy: bool  # its worker has no time for more sectors
     round_trips_ns: list[int]  # to the reachable members
-    lacks_cpu: bool = False  # see WorkerLoad
+    lacks_cpu: bool = False  # see WorkerLoad, like the next one
+    needs_relief: bool = False
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -217,6 +220,9 @@ Message = (
 _HISTORY_ID: Final = struct.Struct("<q")  # follows each message
 _encode_body: Final = msgspec.msgpack.Encoder().encode
 _decode_body: Final = msgspec.msgpack.Decoder(Message).decode
+_HEARTBEAT_PREFIX: Final = _encode_body(
+    [Heartbeat.__struct_config__.tag, *Heartbeat.__struct_fields__]
+)[:2]  # the length of the array, and the tag
 
 
 def encode_message(message: Message, history_id: int = NO_HISTORY) -> bytes:
@@ -234,6 +240,11 @@ def decode_messages(payload: bytes) -> list[Message]:
     """Return the messages of a Bundle, or else the one in payload."""
     message = decode_message(payload)
     return [*map(decode_message, message.payloads)] if isinstance(message, Bundle) else [message]
+
+
+def is_heartbeat(payload: bytes) -> bool:
+    """Return whether payload is that of a Heartbeat, without decoding it."""
+    return payload.startswith(_HEARTBEAT_PREFIX)
 
 
 def decode_history_id(payload: bytes) -> int:

@@ -24,7 +24,12 @@ class ReplicaQueries(ReplicaRoles):
     @property
     def latest_proposal_offset_ns(self) -> int:
         """The last close, from capture, from which an owner commits on time."""
-        return self._timing.latest_proposal_offset_ns
+        return min(self._timing.latest_proposal_offset_ns, self.quorum_close_offset_ns)
+
+    @property
+    def quorum_close_offset_ns(self) -> int:
+        """The last close, from capture, that leaves time for this owner's measured commits."""
+        return self._commit_meter.latest_close_offset_ns
 
     def get_round_trip_ns(self, node: int) -> int:
         """Return the measured round trip to node; 0 unless it is a reachable peer."""
@@ -83,8 +88,16 @@ class ReplicaQueries(ReplicaRoles):
 
     @property
     def is_passed_over(self) -> bool:
-        """Whether this replica lacks CPU time, so that its peers take its frames over at once."""
-        return self._membership.node == self._membership.slow_node
+        """Whether this replica lacks CPU time, so that its peers take its frames over at once.
+
+        That needs both of them, and a peer that has just failed is still reachable.
+        """
+        membership, now_ns = self._membership, self._timeline.now.monotonic_ns
+        return membership.node == membership.slow_node and all(
+            now_ns < self._load.find_failure_ns(node)
+            for node in membership.epochs.get_members(self._timeline.get_current_frame())
+            if node != membership.node
+        )
 
     @property
     def is_ready(self) -> bool:
@@ -98,6 +111,11 @@ class ReplicaQueries(ReplicaRoles):
             self._ownership.are_peers_ready(frame)
             or any(summary.health.are_peers_ready for summary in summaries)
         )
+
+    def find_slow_member(self, now: Instant) -> int | None:
+        """Return the ready member that is shorter of CPU time than every other ready one."""
+        self._timeline.now = now
+        return self._ownership.find_slow_member(self._timeline.get_current_frame())
 
     def was_paused(self, frame: int) -> bool:
         """Return whether this replica, or a peer that has promised since, was paused at frame."""

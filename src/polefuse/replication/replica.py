@@ -172,6 +172,15 @@ class Replica(ReplicaQueries):
         """Without can_own, this replica owns frames only if no other one can."""
         self._ownership.can_own = can_own
 
+    def set_priorities(self, nodes: tuple[int, ...]) -> None:
+        """Prefer the members as owner and standby in this order; if empty, in the epoch's."""
+        self._ownership.priorities = nodes
+
+    def list_role_orders(self, now: Instant) -> list[tuple[int, ...]]:
+        """Return the members' roles, and then the other orders that would take effect."""
+        self._timeline.now = now
+        return self._ownership.list_role_orders()
+
     def observe_pole_clock(self, pole: int, frame: int, monotonic_ns: int, pole_count: int) -> None:
         """State that pole, one of pole_count, was in frame by the time it took from the group."""
         offset_ns = frame * FRAME_PERIOD_NS + self._timeline.phase_ns - monotonic_ns
@@ -200,6 +209,8 @@ class Replica(ReplicaQueries):
                 outcome, plan, next_owner, self.identity, plan_revision, next_epoch, revision
             )
             offset_ns = self._timeline.get_age_ns(frame)
+            if is_owner:
+                self._commit_meter.record_close(frame, now.monotonic_ns)
             hedge_ns = now.monotonic_ns + self._timing.compute_hedge_delay_ns(offset_ns)
             self._proposer.submit_proposal(frame, value, is_owner, hedge_ns)
             self._finish_input()
@@ -302,6 +313,7 @@ class Replica(ReplicaQueries):
         self._ownership.can_write = learner.write_error is None
         self._ownership.assess_members()
         self._overloads.update_state()
+        self._breaker.check_load()
         self._takeovers.discard_past_frames()
         self._takeovers.reset_deadline()
         if self._breaker.is_suspended:

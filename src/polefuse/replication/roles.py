@@ -5,6 +5,7 @@ from collections.abc import Callable
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.clock.timing import FrameTiming
+from polefuse.replication.commit_meter import CommitMeter
 from polefuse.replication.consensus.acceptor import Acceptor
 from polefuse.replication.consensus.commits import CommitReceiver
 from polefuse.replication.consensus.decision_stream import DecisionStream
@@ -90,6 +91,7 @@ class ReplicaRoles:
             site_first_frame,
         )
         self._timing = timing = FrameTiming(membership, worker_load)
+        self._commit_meter = CommitMeter()
         self._proposer = proposer = Proposer(
             timeline,
             membership,
@@ -105,7 +107,7 @@ class ReplicaRoles:
         )
         self._outages = OutageFiller(timeline, membership, learner, proposer)
         self._ownership = ownership = Ownership(timeline, membership, outbox, timing, worker_load)
-        self._breaker = breaker = CircuitBreaker(timeline, membership, timing)
+        self._breaker = breaker = CircuitBreaker(timeline, membership, timing, worker_load)
         self._takeovers = TakeoverScheduler(
             timeline,
             membership,
@@ -164,6 +166,12 @@ class ReplicaRoles:
                 continue
             self._outbox.effects.decisions.append(decision)
             self._ownership.observe_decision(decision)
+            self._commit_meter.record_decision(
+                decision.frame, self._timeline.now.monotonic_ns, decision.author == self.identity
+            )
             self._heartbeats.announce_load()
             if decision.next_owner == self.identity:
-                self._reconfigurer.request_seal(decision.frame + PLAN_LEAD_FRAMES)
+                self._reconfigurer.request_seal(frame := decision.frame + PLAN_LEAD_FRAMES)
+                value = self._proposer.proposals.get(frame)  # made while this commit was stalled
+                if value and self._ownership.claim_owner_ballot(frame):
+                    self._proposer.submit_proposal(frame, value, is_owner=True, hedge_ns=0)

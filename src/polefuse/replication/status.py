@@ -59,7 +59,7 @@ class StatusBuilder:
         return ReplicaStatus(
             is_ready=unready_reason is None and self._membership.node in members,
             unready_reason=unready_reason,
-            is_retired=is_retired(self._membership),
+            is_retired=is_retired(self._membership, self._learner),
             owner_node=self._ownership.owner_node,
             members=members,
             revision=revision,

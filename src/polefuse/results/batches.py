@@ -7,11 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.results.row_types import HAZARD_ROW, OBJECT_ROW, RESULT_ROW, ROW_DTYPES, Rows
-from polefuse.results.rows import decode_table_bytes
+from polefuse.results.rows import decode_table_bytes, parse_header
 
 _STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, *ROW_DTYPES[3:])
 _TABLES_WITHOUT_TOKENS: Final = (0, 1, 2, -1)
-_NO_BYTES: Final = np.zeros(0, np.uint8)
 
 
 class OutcomeBatch(NamedTuple):
@@ -37,51 +36,26 @@ def take_rows(rows: Rows, indices: NDArray[np.integer] | NDArray[np.bool_] | sli
 def decode_batch(outcomes: Sequence[tuple[int, bytes]], has_tokens: bool = True) -> OutcomeBatch:
     """Decode pairs of a frame and its stored outcome.
 
-    Without has_tokens, the tables of poles, tokens and impairments are empty.
+    Without has_tokens, the tables of poles, tokens and impairments get no rows.
     """
-    parts: list[list[NDArray[np.uint8]]] = [[_NO_BYTES] for _ in _STORED_DTYPES]
-    headers, indices = [], range(len(parts)) if has_tokens else _TABLES_WITHOUT_TOKENS
-    for frame, packed in outcomes:
-        model_hash, phase_ns, tables = decode_table_bytes(packed)
-        headers.append((frame, phase_ns, model_hash, len(tables[0]) // RESULT_ROW.itemsize))
+    indices = range(len(_STORED_DTYPES)) if has_tokens else _TABLES_WITHOUT_TOKENS
+    headers = [parse_header(packed) for _, packed in outcomes]
+    row_counts = np.array([item[3] for item in headers], np.int64).reshape(-1, len(_STORED_DTYPES))
+    tables = [np.empty(0, dtype) for dtype in _STORED_DTYPES]
+    for index in indices:
+        tables[index] = np.empty(row_counts[:, index].sum(), _STORED_DTYPES[index])
+    remainders = [table.view(np.uint8) for table in tables]
+    for _, packed in outcomes:
+        contents = decode_table_bytes(packed)[2]
         for index in indices:
-            parts[index].append(tables[index])
-    frames, phases_ns, model_hashes, counts = zip(*headers or [(0, 0, b"", 0)], strict=True)
-    return OutcomeBatch(
-        np.repeat(frames, counts),
-        np.repeat(phases_ns, counts),
-        np.repeat(model_hashes, counts),
-        *(np.concatenate(item).view(row) for item, row in zip(parts, _STORED_DTYPES, strict=True)),
+            remainders[index][: len(contents[index])] = contents[index]
+            remainders[index] = remainders[index][len(contents[index]) :]
+    columns = (
+        np.array([frame for frame, _ in outcomes], np.int64),
+        np.array([item[1] for item in headers], np.int64),
+        np.array([item[0] for item in headers], np.bytes_),
     )
-
-
-def _count_rows(results: Rows, poles: Rows) -> list[int]:
-    """Return the rows that results have in each table after their own. poles starts with theirs."""
-    names = "hazard_count", "object_count", "pole_count", "impairment_count", "rectangle_count"
-    counts = [int(results[name].sum()) for name in names]
-    counts.insert(3, int(poles["token_count"][: counts[2]].sum()))
-    return counts
-
-
-def drop_early_frames(batch: OutcomeBatch, first_frame: int) -> OutcomeBatch:
-    """Return a copy of the part of batch from first_frame on."""
-    start = int(np.searchsorted(batch.frames, first_frame))
-    starts = [start] * 4 + _count_rows(batch.results[:start], batch.poles)
-    return concatenate_batches(
-        [OutcomeBatch(*(table[index:] for table, index in zip(batch, starts, strict=True)))]
-    )
-
-
-def concatenate_batches(batches: Sequence[OutcomeBatch]) -> OutcomeBatch:
-    """Return one batch with the rows of batches, of which there is at least one."""
-    columns = list(zip(*batches, strict=True))
-    return OutcomeBatch._make(
-        [np.concatenate(arrays) for arrays in columns[:3]]
-        + [
-            np.concatenate([rows.view(np.uint8) for rows in tables]).view(tables[0].dtype)
-            for tables in columns[3:]
-        ]
-    )
+    return OutcomeBatch._make([column.repeat(row_counts[:, 0]) for column in columns] + tables)
 
 
 def select_results(batch: OutcomeBatch, is_selected: NDArray[np.bool_]) -> OutcomeBatch:

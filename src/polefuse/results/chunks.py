@@ -3,7 +3,6 @@
 Each kernel appends to buffer[:end] and returns the new end.
 """
 
-from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -29,16 +28,20 @@ CHUNK_TRAILER_BYTES: Final = len(_LINE_END)
 
 
 class Chunks(NamedTuple):
-    """Each range is an intersection ID, and the start and end of its chunk in buffer."""
+    """Each range is an intersection ID, and the start and end of its chunk in buffer.
+
+    The chunks are adjacent.
+    """
 
     buffer: memoryview
-    ranges: Sequence[Sequence[int]]
+    ranges: Ranges
 
     def extract_contents(self, prefix_bytes: int = 0, suffix_bytes: int = 0) -> dict[int, bytes]:
         """Return each chunk's content, without a prefix and a suffix, by intersection ID."""
         head, tail = CHUNK_HEADER_BYTES + prefix_bytes, suffix_bytes + CHUNK_TRAILER_BYTES
         return {
-            key: bytes(self.buffer[start + head : end - tail]) for key, start, end in self.ranges
+            key: bytes(self.buffer[start + head : end - tail])
+            for key, start, end in self.ranges.tolist()
         }
 
 

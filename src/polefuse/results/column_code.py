@@ -114,18 +114,32 @@ def _choose_code(values: NDArray[np.int64], counts: NDArray[np.int64]) -> tuple[
     return best
 
 
+@intrinsic  # type: ignore[untyped-decorator]
+def _load_integer(typing_context: Any, content: Any, offset: Any, example: Any) -> Any:
+    """Return the integer of the type of example in the bytes of content from offset."""
+
+    def emit_load(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        array, index, item = arguments
+        data = context.make_array(signature.args[0])(context, builder, array).data
+        pointer = builder.bitcast(builder.gep(data, [index]), item.type.as_pointer())
+        return builder.load(pointer, align=1)
+
+    return example(content, offset, example), emit_load
+
+
 @internal_kernel
 def _read_column(values: NDArray[np.int64], content: NDArray[np.uint8], field: Any) -> None:
+    """Invert _write_column."""
     row_bytes, offset, sign_bit = field["row_bytes"], field["offset"], field["sign_bit"]
-    byte_count = field["byte_count"]
-    for row in range(len(values)):
-        value = 0
-        for byte in range(_MAX_FIELD_BYTES):  # A constant count lets the compiler unroll the loop.
-            if byte < byte_count:
-                value |= (
-                    int(np.int64(content[np.uint64(row * row_bytes + offset + byte)])) << 8 * byte
-                )
-        values[row] = value ^ sign_bit
+    if field["byte_count"] == 1:
+        for row in range(len(values)):
+            values[row] = _load_integer(content, row * row_bytes + offset, np.uint8(0)) ^ sign_bit
+    elif field["byte_count"] == 2:
+        for row in range(len(values)):
+            values[row] = _load_integer(content, row * row_bytes + offset, np.uint16(0)) ^ sign_bit
+    else:
+        for row in range(len(values)):
+            values[row] = _load_integer(content, row * row_bytes + offset, np.uint32(0)) ^ sign_bit
 
 
 @intrinsic  # type: ignore[untyped-decorator]
@@ -165,18 +179,30 @@ def _encode_column(
     position: int,
     counts: NDArray[np.int64],
 ) -> int:
+    """Append the code of values, which it overwrites, and return the next bit position."""
     base, narrow, wide = _choose_code(values, counts)
     header = (wide << _WIDTH_BITS | narrow) << base_width | base
     position = _write_bits(words, position, header, base_width + 2 * _WIDTH_BITS)
-    if narrow == wide:
-        for row in range(len(values) if wide else 0):
-            position = _write_bits(words, position, values[row] - base, wide)
+    if not wide:
         return position
+    # Each value becomes its code above its width, in a loop that the compiler vectorizes.
     for row in range(len(values)):
-        code = _encode_zigzag(values[row] - base)
-        is_wide = int(code >> narrow > 0)
-        width = 1 + _select_width(narrow, wide, is_wide)
-        position = _write_bits(words, position, code << 1 | is_wide, width)
+        code, width = values[row] - base, wide
+        if narrow != wide:
+            code = _encode_zigzag(code)
+            is_wide = int(code >> narrow > 0)
+            code, width = code << 1 | is_wide, 1 + _select_width(narrow, wide, is_wide)
+        values[row] = code << _WIDTH_BITS | width
+    # One write serves several rows, which shortens the chain of dependent stores.
+    group_size = _READ_BITS // (wide + (narrow != wide))
+    for start in range(0, len(values), group_size):
+        bits = bit_count = 0
+        for item in values[start : start + group_size]:
+            bits, bit_count = (
+                bits | item >> _WIDTH_BITS << bit_count,
+                bit_count + (item & _WIDTH_MASK),
+            )
+        position = _write_bits(words, position, bits, bit_count)
     return position
 
 

@@ -86,8 +86,10 @@ def _quantize_objects(objects: ObjectTable, results: Rows, rows: Rows) -> int:
             row["y_cm"] = _round_hundredths(objects.position_xy_m[index, 1])
             row["vx_cm_s"] = _round_hundredths(objects.velocity_xy_m_s[index, 0])
             row["vy_cm_s"] = _round_hundredths(objects.velocity_xy_m_s[index, 1])
-            heading_rad = (objects.heading_rad[index] + np.pi) % (2 * np.pi) - np.pi
-            row["heading_centirad"] = _round_hundredths(heading_rad)
+            turn_rad = objects.heading_rad[index] + np.pi
+            if not 0 <= turn_rad < 2 * np.pi:  # The remainder is a slow library call.
+                turn_rad %= 2 * np.pi
+            row["heading_centirad"] = _round_hundredths(turn_rad - np.pi)
             length_dm = _round_within(objects.size_m[index, 0] * 10.0, 0, _INT16_MAX)
             row["length_dm"] = min(length_dm, _UINT8_MAX)
             row["extra_length_dm"] = max(length_dm - _UINT8_MAX, 0)

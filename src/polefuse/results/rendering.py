@@ -17,6 +17,7 @@ from polefuse.jit import internal_kernel, kernel
 from polefuse.results.chunks import (
     CHUNK_HEADER_BYTES,
     Chunks,
+    Ranges,
     Text,
     close_chunk,
     encode_text,
@@ -300,7 +301,7 @@ def _write_arrays(
 
 
 @kernel
-def _render_rows(tables: Tables, request: _Request) -> list[tuple[int, int, int]]:
+def _render_rows(tables: Tables, request: _Request) -> Ranges:
     """Write one chunk per selected result of OutcomeRows.tables; return the ranges of Chunks."""
     results, objects, hazards, poles, tokens, impairments, rectangles = tables
     buffer, prefix_bytes, suffix_bytes, frame, capture_time_ms, intersection = request
@@ -331,13 +332,13 @@ def _render_rows(tables: Tables, request: _Request) -> list[tuple[int, int, int]
             count += 1
         for pole in own_poles:
             tokens = tokens[pole["token_count"] :]
-    return [(item[0], item[1], item[2]) for item in ranges[:count]]
+    return ranges[:count]
 
 
 @kernel
 def _render_outcome(
     packed: bytes, word_count: int, row_counts: tuple[int, ...], request: _Request
-) -> list[tuple[int, int, int]]:
+) -> Ranges:
     return _render_rows(decode_all_tables(packed, word_count, row_counts), request)
 
 

@@ -1,6 +1,6 @@
 """The subscriber's side of the binary streams, which needs no compiled code.
 
-docs/operating/api.md specifies the records. row_stream.py writes them.
+The docstring of this package specifies the records. row_stream.py writes them.
 """
 
 import functools

@@ -12,6 +12,7 @@ from polefuse.results.chunks import (
     CHUNK_HEADER_BYTES,
     CHUNK_TRAILER_BYTES,
     Chunks,
+    Ranges,
     Text,
     close_chunk,
     write_rows,
@@ -62,14 +63,14 @@ def _write_records(
     word_count: int,
     row_counts: tuple[int, ...],
     prefix: bytes,
-    output: bytearray,
+    buffer: Text,
     is_basic: bool,
-) -> list[tuple[int, int, int]]:
-    """Fill output, and return the ranges of Chunks. With cold caches, each NumPy call is slow."""
+) -> Ranges:
+    """Fill buffer, and return the ranges of Chunks. With cold caches, each NumPy call is slow."""
     tables = decode_all_tables(packed, word_count, row_counts)
     results, objects, hazards, poles, tokens, impairments, rectangles = tables
     omitted_bytes = is_basic * _RESULT_EXTENSION_BYTES, is_basic * _OBJECT_EXTENSION_BYTES
-    header, buffer = np.frombuffer(prefix, np.uint8), np.frombuffer(output, np.uint8)
+    header = np.frombuffer(prefix, np.uint8)
     end, ranges = 0, np.empty((len(results), 3), np.int64)
     for index, result in enumerate(results):
         object_count, hazard_count = result["object_count"], result["hazard_count"]
@@ -92,7 +93,7 @@ def _write_records(
         for byte in range(_SIZE_BYTES):
             buffer[start + CHUNK_HEADER_BYTES + byte] = (end - record_start) >> 8 * byte
         end = close_chunk(buffer, start, end, result["intersection"], ranges[index])
-    return [(item[0], item[1], item[2]) for item in ranges]
+    return ranges
 
 
 def split_outcome(packed: bytes, frame: int, is_basic: bool = False) -> Chunks:
@@ -102,12 +103,10 @@ def split_outcome(packed: bytes, frame: int, is_basic: bool = False) -> Chunks:
     """
     model_hash, phase_ns, word_count, row_counts = parse_header(packed)
     header = RECORD_HEADER.pack(frame, phase_ns, len(model_hash)) + model_hash
-    buffer = bytearray(
-        row_counts[0] * (_FRAMING_BYTES + len(header)) + count_table_bytes(row_counts)
-    )
-    return Chunks(
-        memoryview(buffer), _write_records(packed, word_count, row_counts, header, buffer, is_basic)
-    )
+    byte_count = row_counts[0] * (_FRAMING_BYTES + len(header)) + count_table_bytes(row_counts)
+    buffer = np.empty(byte_count, np.uint8)
+    ranges = _write_records(packed, word_count, row_counts, header, buffer, is_basic)
+    return Chunks(buffer.data, ranges)
 
 
 def format_outcome_record(frame: int, packed: bytes) -> bytes:

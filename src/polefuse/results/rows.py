@@ -138,7 +138,9 @@ def has_any_result(packed: bytes) -> bool:
     return bool(packed[_HAS_RESULT_OFFSET])
 
 
-def parse_header(packed: bytes) -> tuple[bytes, int, int, tuple[int, ...]]:
+def parse_header(
+    packed: bytes, verifies_checksum: bool = True
+) -> tuple[bytes, int, int, tuple[int, ...]]:
     """Verify packed, and return its model hash, phase_ns, word count and stored row counts."""
     if len(packed) < _HEADER.size:
         raise ValueError(f"outcome has {len(packed)} bytes, expected at least {_HEADER.size}")
@@ -147,10 +149,8 @@ def parse_header(packed: bytes) -> tuple[bytes, int, int, tuple[int, ...]]:
     _, _, hash_length, phase_ns, word_count, *row_counts = header.unpack_from(packed)
     row_counts += [0] * (len(_STORED_DTYPES) - len(row_counts))
     max_word_count = (len(packed) - header.size) // _WORD_BYTES
-    if (
-        zlib.crc32(packed) != _CHECKSUM_RESIDUE
-        or not MIN_WORD_COUNT <= word_count <= max_word_count
-    ):
+    is_damaged = verifies_checksum and zlib.crc32(packed) != _CHECKSUM_RESIDUE
+    if is_damaged or not MIN_WORD_COUNT <= word_count <= max_word_count:
         raise ValueError(f"outcome of {len(packed)} bytes has a wrong checksum or word count")
     hash_start = header.size + _WORD_BYTES * word_count
     return packed[hash_start : hash_start + hash_length], phase_ns, word_count, tuple(row_counts)
@@ -211,25 +211,24 @@ def decode_table_bytes(packed: bytes) -> tuple[bytes, int, list[NDArray[np.uint8
     return model_hash, phase_ns, [content[start:end] for start, end in pairwise(offsets)]
 
 
-def _decode_tables(packed: bytes, table_count: int) -> tuple[str, int, list[Rows]]:
-    """Return the model hash, phase_ns and the first table_count stored tables."""
-    model_hash, phase_ns, word_count, row_counts = parse_header(packed)
-    *offsets, content_bytes = accumulate(map(mul, _ROW_BYTES[:table_count], row_counts), initial=0)
-    content = _decode_content(packed, word_count, row_counts, content_bytes)
-    tables: list[Rows] = [
-        np.ndarray(row_counts[index], _STORED_DTYPES[index], content, offset)
-        for index, offset in enumerate(offsets)
-    ]
-    return str(model_hash, "ascii"), phase_ns, tables
+def decode_results_and_hazards(packed: bytes) -> tuple[Rows, Rows]:
+    """Return the results and the hazards of decode_rows, in a fraction of its time.
 
-
-def decode_results_and_hazards(packed: bytes) -> list[Rows]:
-    """Return the results and the hazards of decode_rows, in a fraction of its time."""
-    return _decode_tables(packed, 2)[2]
+    It skips the checksum, so packed must come from a vote, a peer or a history file, which
+    have their own.
+    """
+    _, _, word_count, row_counts = parse_header(packed, verifies_checksum=False)
+    result_bytes = _ROW_BYTES[0] * row_counts[0]
+    byte_count = result_bytes + _ROW_BYTES[1] * row_counts[1]
+    content = _decode_content(packed, word_count, row_counts, byte_count)
+    return (
+        np.ndarray(row_counts[0], RESULT_ROW, content),
+        np.ndarray(row_counts[1], HAZARD_ROW, content, result_bytes),
+    )
 
 
 def decode_rows(packed: bytes) -> OutcomeRows:
     """Invert encode_rows."""
-    model_hash, phase_ns, tables = _decode_tables(packed, len(_STORED_DTYPES))
-    results, hazards, objects, *others = tables
-    return OutcomeRows(model_hash, phase_ns, results, objects, hazards, *others)
+    model_hash, phase_ns, contents = decode_table_bytes(packed)
+    results, hazards, objects, *others = map(np.ndarray.view, contents, _STORED_DTYPES)
+    return OutcomeRows(str(model_hash, "ascii"), phase_ns, results, objects, hazards, *others)

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Final
 
-from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.planner.close_rule import LATEST_BATCH_NS, POLL_INTERVAL_NS
 from polefuse.sector.collection import FrameCollection
 from polefuse.sector.pipeline import SectorPipeline
@@ -11,6 +11,7 @@ from polefuse.wire.plan import Plan
 
 # A receiver's batch can be this late, because its worker may be fusing another sector.
 _RELAY_TIMEOUT_NS: Final = 15 * MILLISECOND_NS
+_STRAGGLER_MARGIN_DIVISOR: Final = 3
 
 
 class CloseTimer:
@@ -38,6 +39,14 @@ class CloseTimer:
         is_owner = collection.owner_node == node  # Only an owner leaves time for a takeover.
         last_offset_ns = collection.plan.last_batch_offset_ns if is_owner else LATEST_BATCH_NS
         self._last_batch_ns = collection.capture_ns + last_offset_ns
+        # Uploads without which no intersection abstains are worth less risk of a late commit.
+        margin_ns = (DEADLINE_NS - collection.quorum_offset_ns) // _STRAGGLER_MARGIN_DIVISOR
+        quorum_close_ns = collection.capture_ns + collection.quorum_offset_ns
+        self._straggler_end_ns = quorum_close_ns - margin_ns
+        if is_owner:  # A slow quorum shortens the wait for stragglers, but not the usual one.
+            latest_batch_ns = max(quorum_close_ns - POLL_INTERVAL_NS, collection.batch_ns)
+            collection.is_shortened = latest_batch_ns < self._last_batch_ns
+            self._last_batch_ns = min(self._last_batch_ns, latest_batch_ns)
         # The receivers relay to the owner, until a standby that takes over asks them.
         self._has_asked = is_owner or not delays_ns
         self._poll_ns: int | None = None if self._has_asked else 0
@@ -86,7 +95,10 @@ class CloseTimer:
             latest_ns = max(latest_ns, self._latest_proposal_ns)
         if time_ns >= latest_ns:
             return True
+        if is_shortened := time_ns >= self._straggler_end_ns:
+            share = 0.0
         if not needs_decision and pipeline.is_nearly_complete(collection, self.plan, share):
+            collection.is_shortened |= is_shortened
             return True
         self._poll_ns = min(time_ns + POLL_INTERVAL_NS, latest_ns)
         batch_ns = min(time_ns + delay_ns, self._last_batch_ns)

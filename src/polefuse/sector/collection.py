@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.constants import DEADLINE_NS
 from polefuse.sector.frame_plan import FramePlan, GrantSet
 from polefuse.wire.plan import Plan
 from polefuse.wire.upload_batch import UploadBatch, parse_upload_log
@@ -22,6 +23,11 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
     pole_ids: Sequence[int] = ()  # by row
     grant_sets: Sequence[GrantSet] = ()  # the frame grants, and the known windows that cover frame
     batch_ns: int = 0  # the batch after which the owner next considers closing the frame
+    is_shed: bool = False  # by its plan or by this replica, so its uploads are not opened
+    close_ns: int = 0  # when this replica has closed the frame, if it has
+    quorum_offset_ns: int = DEADLINE_NS  # the last close that the owner's measured commits allow
+    is_shortened: bool = False  # a slow quorum has shortened its wait for uploads
+    is_provisional: bool = False  # its plan is not decided, so it continues the previous one
     is_closed: bool = False  # this replica has proposed the frame, or learned its decision
     log: bytearray = msgspec.field(default_factory=bytearray)
     # Per row, a 64-bit word with a bit per ordinal.
@@ -34,12 +40,21 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
 
     def __post_init__(self) -> None:
         self.batch_ns = self.capture_ns + self.plan.first_batch_offset_ns
+        self.is_shed = self.plan.is_shed
         self.received_masks = bytearray(8 * len(self.pole_ids))
 
     @property
     def has_arrivals(self) -> bool:
         """Whether log has grown since the last take_batch."""
         return len(self.log) > self._taken_bytes
+
+    def adopt_uploads(self, provisional: "FrameCollection") -> None:
+        """Continue from provisional, which has stood in for this collection."""
+        self.is_closed, self.received_masks = provisional.is_closed, provisional.received_masks
+        self.is_shed |= provisional.is_shed
+        self.log, self.direct_logs = provisional.log, provisional.direct_logs
+        self._relaying_nodes = provisional._relaying_nodes
+        self.batch_ns = max(self.batch_ns, provisional.batch_ns)
 
     def add_direct_log(self, log: bytes) -> None:
         """Append uploads that came from poles."""

@@ -4,15 +4,16 @@ from collections.abc import Container, Sequence
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from polefuse.constants import (
     FRAMES_PER_SECOND,
     GRANT_WINDOW_FRAMES,
     LATEST_CLOSE_NS,
-    PLAN_HORIZON_FRAMES,
 )
 from polefuse.native.ciphers import NativeCipher
+from polefuse.replication.limits import GRANT_HORIZON_FRAMES
 from polefuse.sector.bundles import SectorBundles
 from polefuse.sector.collection import FrameCollection
 from polefuse.sector.datagram_batch import Address, pack_entry
@@ -33,7 +34,7 @@ from polefuse.wire.downlink import (
 from polefuse.wire.hello import Hello
 
 # A boot's first grant is planned for at most this many frames after its hello.
-_NEW_BOOT_FRAMES: Final = PLAN_HORIZON_FRAMES + GRANT_WINDOW_FRAMES
+_NEW_BOOT_FRAMES: Final = GRANT_HORIZON_FRAMES + GRANT_WINDOW_FRAMES
 _MAX_CACHED_TARGET_TABLES: Final = 4 * GRANT_WINDOW_FRAMES
 # A request for long tags lasts this long, and is renewed every second.
 _LONG_TAG_FRAMES: Final = 60 * FRAMES_PER_SECOND
@@ -79,7 +80,7 @@ class Downlink:
     ) -> None:
         """Queue this replica's share of the newly decided grants of collection.
 
-        windows are those that cover its frame, then that of its plan. Receivers send in rotation.
+        windows are the unexpired ones, with that of its plan last. Receivers send in rotation.
         """
         frame, receivers = collection.frame, collection.plan.receivers
         previous, self._newest = self._newest, collection
@@ -90,8 +91,10 @@ class Downlink:
             parts += self._list_regular_parts(collection, previous, windows)
         if self._request_frames or self._answered_frames:
             parts += self._take_requested_parts(collection, windows)
-        if parts and time_ns < collection.capture_ns + LATEST_CLOSE_NS:
-            self._queue_parts(parts, collection.pole_ids)
+        # After a stalled commit, only a part of a window may still lie ahead.
+        first_frame = self._settings.layout.get_frame(time_ns - LATEST_CLOSE_NS) + 1
+        if parts := [item for item in parts if item[0].stop > first_frame]:
+            self._queue_parts(parts, collection.pole_ids, first_frame)
 
     def request_window(self, pole_row: int, upload_frame: int) -> None:
         """Repeat, with the next grants, the window grant that a pole lacks after upload_frame."""
@@ -144,11 +147,11 @@ class Downlink:
         and the pole cannot yet report a loss.
         """
         frame, hello_period = collection.frame, self._settings.sector.hello_period
-        oldest_frame = frame - max(_NEW_BOOT_FRAMES, PLAN_HORIZON_FRAMES + hello_period)
+        oldest_frame = frame - max(_NEW_BOOT_FRAMES, GRANT_HORIZON_FRAMES + hello_period)
         if self._sessions.newest_boot_frame <= oldest_frame:
             return []
         grant_sets = [(range(frame, frame + 1), collection.plan.frame_grants)]
-        grant_sets += [(item.frames, item.grants) for item in windows if item.frames.start >= frame]
+        grant_sets += [(item.frames, item.grants) for item in windows[-2:]]
         parts: list[_Part] = []
         for frames, grants in grant_sets:
             boots = decode_boots(grants.boots).items()
@@ -159,7 +162,7 @@ class Downlink:
     def _take_requested_parts(
         self, collection: FrameCollection, windows: Sequence[Window]
     ) -> list[_Part]:
-        """Return the grants of windows, which cover collection, that poles have asked for.
+        """Return the grants of windows that poles have asked for.
 
         Each request is served twice, because a pole without a grant cannot ask again.
         """
@@ -178,21 +181,27 @@ class Downlink:
         previous: FrameCollection | None,
         windows: Sequence[Window],
     ) -> list[_Part]:
-        """Return the plan's grants and a copy of the previous frame grants.
+        """Return the plan's grants, and copies of the previous frame grants and cohort's window.
 
-        After a change of receivers, two plans also repeat the windows that are in effect.
+        After a change of receivers, two plans repeat all windows.
         """
         frame = collection.frame
         parts = [(range(frame, frame + 1), collection.plan.frame_grants, collection)]
         if previous and previous.frame == frame - 1 and previous.pole_ids == collection.pole_ids:
             parts.append((range(frame - 1, frame), previous.plan.frame_grants, previous))
-        for window in windows if frame <= self._rerouted_frame + 1 else windows[-1:]:
-            frames = range(max(window.frames.start, frame), window.frames.stop)
-            parts.append((frames, window.grants, collection))
+        newest = windows[-1]
+        for window in windows[:-1]:
+            frames = window.frames
+            is_previous = window.plan_frame == frame - GRANT_WINDOW_FRAMES
+            if is_previous and frames.stop == newest.frames.start and not newest.is_changed:
+                newest = replace(newest, frames=range(frames.start, newest.frames.stop))
+            elif is_previous or frame <= self._rerouted_frame + 1:
+                parts.append((frames, window.grants, collection))
+        parts.append((newest.frames, newest.grants, collection))
         return [(frames, grants, None, item) for frames, grants, item in parts if grants.pole_rows]
 
-    def _queue_parts(self, parts: list[_Part], pole_ids: Sequence[int]) -> None:
-        """Queue one datagram per pole with grants in parts; more if they do not fit."""
+    def _queue_parts(self, parts: list[_Part], pole_ids: Sequence[int], first_frame: int) -> None:
+        """Queue the grants of parts from first_frame, in one datagram per pole if they fit."""
         if (
             pole_ids is not self._target_pole_ids
             or self._sessions.by_pole is not self._target_sessions
@@ -204,7 +213,8 @@ class Downlink:
             if grants.boots not in self._targets:
                 self._targets[grants.boots] = self._build_targets(grants.boots, pole_ids)
             routing = routed_like.frame, routed_like.plan.receivers
-            template = GrantRecord(frames.start, len(frames), *routing, b"")
+            start = max(frames.start, first_frame)
+            template = GrantRecord(start, frames.stop - start, *routing, b"")
             self._drafts.add_records(template, grants, rows, self._targets[grants.boots][0])
         self._datagrams.append(self._drafts.seal_batch(self._sealer, self._sessions.addresses))
 

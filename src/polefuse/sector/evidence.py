@@ -82,6 +82,7 @@ def _record_reports(
 def _collect_evidence(
     reports: Records,
     frames: tuple[int, int, int],
+    lost_frame_mask: int,
     ages_s: NDArray[np.float32],
     pole_weights: NDArray[np.float32],
     intersection_rows: NDArray[np.int64],
@@ -90,7 +91,7 @@ def _collect_evidence(
     """Return the evidence in reports, with the ages of this frame's images alone.
 
     frames holds the current frame, the newest decided one, and the newest whose uploads reports
-    lacks.
+    lacks. Bit n of lost_frame_mask is set if another proposal was decided n frames ago.
     """
     frame, decided_frame, foreign_frame = frames
     evidence = Evidence(
@@ -111,8 +112,12 @@ def _collect_evidence(
         evidence.is_missing[row] &= not (has_repeated and pole_weights[pole] > 0)
         if pole_weights[pole] == 0 or report.state > _NO_NEW_IMAGE:
             continue
-        if report.frame == frame or frame - EVIDENCE_WINDOW_FRAMES < report.frame <= decided_frame:
+        if report.frame == frame:
             evidence.is_missing[row] = False
+        elif frame - EVIDENCE_WINDOW_FRAMES < report.frame <= decided_frame:
+            # A new image in a lost proposal is newer than every image that a result has fused.
+            is_lost = report.state == _NEW_IMAGE and lost_frame_mask >> (frame - report.frame) & 1
+            evidence.is_missing[row] &= bool(is_lost)
         if report.frame == frame and report.state == _NEW_IMAGE:
             evidence.ages_ms[row] = min(evidence.ages_ms[row], round(1000 * ages_s[pole]))
     return evidence
@@ -204,9 +209,11 @@ class ViewReports:
         up to _MAX_AGE_MS, if an upload within the window says that a pole has no newer one.
         """
         layout, outcomes = self._layout, self._outcomes
+        distances = (frame - item for item in outcomes.foreign_frames)
         evidence = _collect_evidence(
             self._reports,
             (frame, outcomes.newest_frame, self._foreign_frame),
+            sum(1 << item for item in distances if 0 < item < EVIDENCE_WINDOW_FRAMES),
             self.ages_s,
             pole_weights * ~self.is_duplicate,
             layout.pole_intersection_rows,

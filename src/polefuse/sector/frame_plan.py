@@ -5,6 +5,7 @@ from typing import Final
 
 import msgspec
 
+from polefuse.constants import GRANT_WINDOW_FRAMES
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 
 FORMAT_VERSION: Final = 4
@@ -25,7 +26,7 @@ class GrantSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pole_rows: list[int]
     content: bytes
     offsets: list[int]
-    total_bytes: int  # the sum of the byte limits
+    sector_bytes: list[int]  # the sum of the byte limits by radio sector; empty without pole_rows
     # Boots by pole row, from encode_plan_part. They rarely change, and may include other rows.
     boots: bytes
 
@@ -34,7 +35,7 @@ encode_plan_part: Final = msgspec.msgpack.Encoder().encode
 decode_boots: Final = functools.lru_cache(_CACHED_BOOT_TABLE_COUNT)(
     msgspec.msgpack.Decoder(dict[int, Boot]).decode
 )
-NO_GRANTS: Final = GrantSet([], b"", [0], 0, encode_plan_part({}))
+NO_GRANTS: Final = GrantSet([], b"", [0], [], encode_plan_part({}))
 
 
 class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORMAT_VERSION):
@@ -44,7 +45,7 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
     first_batch_offset_ns: int  # from capture; the frame does not close before that batch
     is_shed: bool = False  # the proposer was overloaded, and the frame is an abstain
     revision: int | None = None  # of the settings assumed for the window's last frame
-    hello_bytes: int = 0  # reserved for the hellos of all poles, beyond the frame grants
+    hello_bytes: tuple[int, ...] = ()  # by radio sector: reserved beyond the frame grants
     frame_grants: GrantSet = NO_GRANTS
     # A GrantSet from encode_plan_part. It rarely changes, and is decoded only when it has.
     window_content: bytes = b""
@@ -52,6 +53,7 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
     last_batch_offset_ns: int = 0  # from capture; the frame closes after that batch at the latest
     served_count: int = SKIP_PERIOD_FRAMES  # that the window grants assume: see shedding.py
     pole_faults: bytes = b""  # from SectorCalibration.pack_faults, for the next owner
+    window_offsets: tuple[int, int] = (1, 1 + GRANT_WINDOW_FRAMES)  # start and stop, from its frame
 
 
 encode_frame_plan: Final = msgspec.msgpack.Encoder().encode

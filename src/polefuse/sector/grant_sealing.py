@@ -1,6 +1,8 @@
 """The compiled loops that gather each pole's grant records into datagrams, and seal those."""
 
-from collections.abc import Container
+from array import array
+from collections.abc import Container, Iterable
+from itertools import compress
 from typing import Final
 
 import numpy as np
@@ -68,17 +70,20 @@ def _append_records(
     targets: NDArray[np.void],
     record_prefix: bytes,
     content: bytes,
-    selection: NDArray[np.int64],
+    table: bytes,
+    grant_count: int,
 ) -> int:
     """Add a record to each row's newest of count drafts, or to a new one; return the new count.
 
-    selection is [3, grant]: the pole row, and the start and the end in content.
+    table holds int64: the pole_rows and the offsets of a GrantSet, then the indices to add.
     """
     prefix, grants = np.frombuffer(record_prefix, np.uint8), np.frombuffer(content, np.uint8)
-    for index, row in enumerate(selection[0]):
+    words = np.frombuffer(table, np.int64)
+    for index in words[2 * grant_count + 1 :]:
+        row, start, end = words[index], words[grant_count + index], words[grant_count + index + 1]
         if row >= len(targets) or not targets[row]["cipher"]:
             continue
-        target, grant = targets[row], grants[selection[1, index] : selection[2, index]]
+        target, grant = targets[row], grants[start:end]
         draft, record_bytes = drafts[draft_indices[row]], len(prefix) + 3 + len(grant)
         if record_bytes >= MAX_DOWNLINK_BODY_BYTES:
             raise ValueError("a grant record exceeds MAX_DOWNLINK_BODY_BYTES")
@@ -140,11 +145,10 @@ class GrantDrafts:
 
         The ciphers of targets must stay referenced until seal_batch.
         """
-        columns = [grants.pole_rows, grants.offsets[:-1], grants.offsets[1:]]
+        indices: Iterable[int] = range(len(grants.pole_rows))
         if rows is not None:
-            indices = [index for index, row in enumerate(grants.pole_rows) if row in rows]
-            columns = [[column[index] for index in indices] for column in columns]
-        selection = np.array(columns, np.int64)
+            indices = compress(indices, map(rows.__contains__, grants.pole_rows))
+        table = array("q", [*grants.pole_rows, *grants.offsets, *indices]).tobytes()
         if (capacity := self._count + len(grants.pole_rows)) > len(self._drafts):
             self._drafts = np.concatenate([self._drafts, np.empty(capacity, _DRAFT)], dtype=_DRAFT)
             batch_bytes = self._drafts.nbytes + len(self._drafts) * ENTRY_HEADER_BYTES
@@ -157,7 +161,8 @@ class GrantDrafts:
             targets,
             prefix,
             grants.content,
-            selection,
+            table,
+            len(grants.pole_rows),
         )
 
     def seal_batch(self, sealer: DownlinkSealer, addresses: NDArray[np.int64]) -> bytes:

@@ -1,5 +1,6 @@
 """Authenticates uplink datagrams, and files them and peers' relays under their frames."""
 
+import bisect
 from typing import Final
 
 import numpy as np
@@ -75,10 +76,16 @@ class Ingest:
 
     def add_collection(self, collection: FrameCollection) -> None:
         """Start accepting uploads for the frame of collection."""
+        if provisional := self.collections.get(collection.frame):
+            if provisional.pole_ids == collection.pole_ids:
+                collection.adopt_uploads(provisional)
+            self.open_collections.remove(provisional)
+        elif collection.frame < next(reversed(self.collections), collection.frame):
+            return
         self.collections[collection.frame] = collection
-        self.open_collections.append(collection)
+        bisect.insort(self.open_collections, collection, key=lambda item: item.frame)
         if self._node in (collection.owner_node, *collection.plan.receivers):
-            self._receiving_frame = collection.frame
+            self._receiving_frame = max(self._receiving_frame, collection.frame)
         self.gets_uploads = collection.frame - self._receiving_frame < _RETAINED_FRAME_COUNT
         while (oldest := next(iter(self.collections))) <= collection.frame - _RETAINED_FRAME_COUNT:
             del self.collections[oldest]
@@ -107,7 +114,7 @@ class Ingest:
             if residue == NOT_AN_UPLOAD:
                 continue
             collection = self.collections.get(resolve_frame(residue, current_frame))
-            if collection and collection.plan.is_shed:
+            if collection and collection.is_shed:
                 drop_counts[DropReason.OVERLOAD] += residues.count(residue)
             elif collection:
                 self._receive_uploads(collection, batch, entries, len(residues), clock_offset_ns)

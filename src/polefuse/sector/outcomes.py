@@ -1,6 +1,5 @@
 """What a replica keeps from decided outcomes: evidence ages, abstain counts and objects."""
 
-import sys
 from collections import Counter, deque
 from collections.abc import Callable
 from itertools import compress
@@ -16,6 +15,7 @@ from polefuse.constants import (
     PLAN_LEAD_FRAMES,
 )
 from polefuse.fusion.lifecycle import MAX_SILENT_FRAMES
+from polefuse.jit import kernel
 from polefuse.results.packing import unpack_outcome
 from polefuse.results.row_types import RESULT_ROW, Rows
 from polefuse.results.rows import decode_results_and_hazards, has_any_result
@@ -41,6 +41,23 @@ FRAME_PERIOD_MS: Final = FRAME_PERIOD_NS // MILLISECOND_NS
 _MAX_UNREAD_COUNT: Final = 32
 
 
+@kernel
+def _lower_ages(
+    ages_ms: NDArray[np.int64], intersection_ids: NDArray[np.int64], results: Rows, elapsed_ms: int
+) -> None:
+    """Lower the age of each of intersection_ids to that of its row in results plus elapsed_ms."""
+    row = 0
+    for index, key in enumerate(intersection_ids):
+        for _ in range(len(results)):  # Usually the next row matches.
+            result, row = results[row], (row + 1) % len(results)
+            if result["intersection"] == key:
+                if result["evidence_age_ms"] != UNKNOWN_EVIDENCE_AGE_MS:
+                    age_ms = result["evidence_age_ms"] + elapsed_ms
+                    is_known = ages_ms[index] != UNKNOWN_EVIDENCE_AGE_MS
+                    ages_ms[index] = min(age_ms, ages_ms[index]) if is_known else age_ms
+                break
+
+
 class DecidedOutcomes:
     """Follows the decided stream, so that its state is the same whichever replica proposed.
 
@@ -52,6 +69,8 @@ class DecidedOutcomes:
         self._get_settings = get_settings  # of a frame; None if the layout never changes
         self.newest_frame = NO_FRAME
         self.frame_count = 0
+        # The newest frames that were decided with the proposal of another replica run.
+        self.foreign_frames: deque[int] = deque(maxlen=EVIDENCE_WINDOW_FRAMES)
         # Of the outcomes that read_outcomes has decoded, removed intersections included.
         self.result_count = self.abstain_count = 0
         # Called by read_outcomes with a frame in which some abstain, and every AbstainReason.
@@ -65,6 +84,7 @@ class DecidedOutcomes:
         self._evidence: deque[tuple[int, Rows]] = deque(maxlen=EVIDENCE_WINDOW_FRAMES)
         # The newest outcome with results, and whether another replica run proposed it.
         self.result_frame, self._result_outcome, self.is_result_foreign = NO_FRAME, b"", False
+        self._unpacked_result: SectorOutcome | None = None  # a takeover reads it several times
         # adopt_fusion_inputs can change the settings of a frame after it was fused.
         self._proposal_settings: deque[tuple[int, SectorSettings]] = deque(maxlen=PLAN_LEAD_FRAMES)
         self._result_settings: SectorSettings | None = None
@@ -79,8 +99,10 @@ class DecidedOutcomes:
         self.newest_frame = frame
         self.frame_count += 1
         self._unread.append((frame, outcome))
+        if not is_own:
+            self.foreign_frames.append(frame)
         if has_any_result(outcome):
-            self.result_frame, self._result_outcome = frame, outcome
+            self.result_frame, self._result_outcome, self._unpacked_result = frame, outcome, None
             self.is_result_foreign = not is_own
             if self._get_settings:
                 settings = dict(self._proposal_settings).get(frame) if is_own else None
@@ -94,22 +116,18 @@ class DecidedOutcomes:
     ) -> NDArray[np.int64]:
         """Return the age at frame of each intersection's newest upload in a decided outcome."""
         self.read_outcomes()
-        ages_ms: dict[int, int] = {}
+        ids = intersection_ids.astype(np.int64)  # A copy has the type that the kernel expects.
+        ages_ms = np.full(len(ids), UNKNOWN_EVIDENCE_AGE_MS, np.int64)
         for decided_frame, results in self._evidence:
-            elapsed_ms = (frame - decided_frame) * FRAME_PERIOD_MS
-            columns = results["intersection"].tolist(), results["evidence_age_ms"].tolist()
-            for key, age_ms in zip(*columns, strict=True):
-                if age_ms != UNKNOWN_EVIDENCE_AGE_MS:
-                    ages_ms[key] = min(age_ms + elapsed_ms, ages_ms.get(key, sys.maxsize))
-        keys = intersection_ids.tolist()
-        return np.array([ages_ms.get(key, UNKNOWN_EVIDENCE_AGE_MS) for key in keys], np.int64)
+            _lower_ages(ages_ms, ids, results, (frame - decided_frame) * FRAME_PERIOD_MS)
+        return ages_ms
 
     def extract_objects(self, frame: int, motions: ObjectMotions | None = None) -> ObjectTable:
         """Return the objects of result_frame in the layout of frame.
 
         An intersection that abstains in result_frame contributes its last recent result.
         """
-        outcome = unpack_outcome(self._result_outcome)
+        outcome = self.unpack_result()
         oldest_frame = self.result_frame - MAX_SILENT_FRAMES
         history = [item for item in self._result_history if item[0] >= oldest_frame]
         outcome = outcome._replace(objects=complete_objects(outcome, history))
@@ -126,7 +144,7 @@ class DecidedOutcomes:
 
     def find_steady_objects(self) -> list[int]:
         """Return the IDs of the objects of result_frame that rest or keep their velocity."""
-        return find_steady_objects(self._result_history)
+        return find_steady_objects(self.unpack_result().objects, self._result_history)
 
     def find_uneven_motions(self, frame: int) -> list[int]:
         """Return the IDs of the intersections with has_uneven_motion from result_frame to frame."""
@@ -141,19 +159,20 @@ class DecidedOutcomes:
 
     def extract_hazards(self, intersection_ids: NDArray[np.int64]) -> HazardTable:
         """Return the hazards of result_frame for intersection_ids. A new intersection has none."""
-        outcome = unpack_outcome(self._result_outcome)
+        outcome = self.unpack_result()
         if not np.array_equal(outcome.intersection_ids, intersection_ids):
             outcome = select_intersections(outcome, intersection_ids.tolist())
         return outcome.hazards
 
     def unpack_result(self) -> SectorOutcome:
-        """Return the outcome of result_frame."""
-        return unpack_outcome(self._result_outcome)
+        """Return the outcome of result_frame, which the caller must not modify."""
+        self._unpacked_result = self._unpacked_result or unpack_outcome(self._result_outcome)
+        return self._unpacked_result
 
     def find_results(self, intersection_ids: NDArray[np.int64]) -> NDArray[np.bool_]:
         """Return, for each of intersection_ids, whether it has a result in result_frame."""
-        results, _ = decode_results_and_hazards(self._result_outcome)
-        return np.isin(intersection_ids, results["intersection"][results["abstain_reason"] == 0])
+        outcome = self.unpack_result()
+        return np.isin(intersection_ids, outcome.intersection_ids[outcome.abstain_reasons == 0])
 
     def list_intersections(self) -> tuple[IntersectionStatus, ...]:
         """Return the status of the intersections of the newest outcome."""

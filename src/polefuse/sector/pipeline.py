@@ -1,7 +1,7 @@
 """Turns a closed frame's uploads into its outcome and the next plan."""
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Generator, Mapping, Sequence
 from typing import Final
 
 import numpy as np
@@ -18,7 +18,7 @@ from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.omissions import OmissionMonitor
 from polefuse.planner.ranges import RangeCoverage, find_long_range_poles
-from polefuse.planner.sector_planner import SectorPlanner, create_policy
+from polefuse.planner.sector_planner import SectorPlanner, create_policies
 from polefuse.results.coverage import ImpairmentReason
 from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.tables import (
@@ -46,6 +46,7 @@ from polefuse.sector.layout_changes import (
 from polefuse.sector.outcomes import DecidedOutcomes
 from polefuse.sector.sensor_monitor import SensorMonitor
 from polefuse.sector.status import SectorCounters
+from polefuse.sector.traffic import TrafficMeter
 from polefuse.wire.drops import DropReason
 from polefuse.wire.long_range import derive_long_range_bundle
 from polefuse.wire.plan import Plan
@@ -55,6 +56,8 @@ from polefuse.wire.upload_batch import UploadBatch
 _MAX_PLANNER_IDLE_FRAMES: Final = FRAMES_PER_SECOND
 # Late uploads reach the planner for this many frames after their own.
 _LATE_FRAME_COUNT: Final = 5
+# After this many frames without an upload, a frame has one batch instead of ten.
+_MAX_POLLED_QUIET_FRAMES: Final = FRAMES_PER_SECOND
 _NO_BUNDLE_TAG: Final = -1
 
 
@@ -74,6 +77,15 @@ def _gather_tokens(
         ids[position], indices[position] = pole_ids[pole_rows[row]], token_indices[row]
         listed_rates[position] = rates[row]
     return ids, indices, listed_rates
+
+
+def run_steps(steps: Generator[None, None, bytes]) -> bytes:
+    """Return the result of steps, without serving other sectors between them."""
+    while True:
+        try:
+            next(steps)
+        except StopIteration as end:
+            return bytes(end.value)
 
 
 class SectorPipeline:
@@ -107,11 +119,13 @@ class SectorPipeline:
         if find_long_range_poles(layout, bundle).any():
             derive_long_range_bundle(bundle)  # fills its cache before the first frame
         self._bundle, self._bundles = bundle, bundles or SectorBundles(bundle)
-        # It outlives a planner: its state is dated, and rebuilding it would delay a takeover.
-        self._policy = create_policy(policy, layout, bundle, self.fusion.slot_count)
+        # They outlive a planner: their state is dated, and rebuilding it would delay a takeover.
+        self._policies = create_policies(policy, layout, bundle, self.fusion.slot_count)
         self._outcomes, self._counters = outcomes, counters
-        self._planner = SectorPlanner(layout, bundle, self._policy, self.fusion)
+        self._traffic = TrafficMeter(layout, counters)
+        self._planner = SectorPlanner(layout, bundle, self._policies, self.fusion)
         self._pole_rows = {pole: row for row, pole in enumerate(self.pole_ids)}
+        self._abstains: dict[AbstainReason, bytes] = {}
         self._fused_frame: int | None = None
         self._active_frame = 0  # the first fused, or the newest with an upload or seeded slots
         self._is_idle = False  # every pole is silent, and no slot is left
@@ -119,7 +133,12 @@ class SectorPipeline:
 
     def predict_batch_offsets_ns(self, plan: Plan, latest_offset_ns: int) -> tuple[int, int]:
         """Return the offsets from capture of the first and the last batch of a frame with plan."""
-        return self._planner.radio.predict_batch_offsets_ns(plan, latest_offset_ns)
+        first_ns, last_ns = self._planner.radio.predict_batch_offsets_ns(plan, latest_offset_ns)
+        quiet_count = (self._fused_frame or 0) - max(
+            self._active_frame, self._outcomes.result_frame
+        )
+        is_unanswered = quiet_count > _MAX_POLLED_QUIET_FRAMES and plan.byte_limits.any()
+        return last_ns if is_unanswered else first_ns, last_ns
 
     def is_nearly_complete(self, collection: FrameCollection, plan: Plan, share: float) -> bool:
         """Return whether the frame may close, given the share of receivers that have reported."""
@@ -140,19 +159,23 @@ class SectorPipeline:
             collection.frame, collection.find_heard_poles(plan)
         )
 
-    def fuse_frame(self, collection: FrameCollection, plan: Plan, reason: AbstainReason) -> bytes:
+    def fuse_frame(
+        self, collection: FrameCollection, plan: Plan, reason: AbstainReason
+    ) -> Generator[None, None, bytes]:
         """Return the frame's outcome. An intersection without evidence abstains with reason.
 
-        The frame must be after fusion.newest_frame and after the newest decided frame.
+        The frame must be after fusion.newest_frame and after the newest decided frame. At each
+        yield, the worker may serve other sectors, so no buffer that they share may be in use.
         """
         frame = collection.frame
         self._resume_from_decided(frame)
+        yield
         self._observe_late_uploads()
         if collection.log or self._fused_frame is None:
             self._active_frame, self._is_idle = frame, False
         self._fused_frame = frame
         self._closed.append((collection, plan))
-        self._counters.granted_bytes += int(plan.byte_limits.sum())
+        self._traffic.add_grants(plan)
         if self._is_idle:
             return self._skip_fusion(frame, plan, reason)
         uploads, measurements = self._bundles.decode_uploads(
@@ -181,6 +204,7 @@ class SectorPipeline:
             self.fusion.calibration.record_coverage(frame, coverage)
             # An object that such a pole does not send may be one that its failed sensor would see.
             coverage.new_candidates[is_partly_blind] = 0
+        yield
         fused = self.fusion.fuse_frame(
             frame,
             batch.pole_rows,
@@ -190,6 +214,7 @@ class SectorPipeline:
             self.views.ages_s,
             uploads.lags_s,
         )
+        yield
         self._planner.observe_frame(plan, batch, fused.token_slots)
         evidence = self.views.assess_evidence(frame, self.fusion.pole_weights)
         reasons = self._assess_poles(frame, plan, uploads, evidence)
@@ -203,20 +228,22 @@ class SectorPipeline:
         slot_object_ids = self.fusion.table.slots["object_id"]
         self.coverage_maps.observe_frame(batch, coverage, fused, slot_object_ids, reasons)
         self._is_idle = self._check_idle(frame, reasons)
-        self._counters.arrived_bytes += uploads.arrived_wire_bytes
+        self._traffic.add_arrivals(uploads.arrivals, is_late=False)
         self._counters.fused_bytes += uploads.fused_wire_bytes
         self._counters.fused_token_count += len(uploads.rates)
         return pack_outcome(outcome)
 
     def build_abstain(self, reason: AbstainReason) -> bytes:
         """Return the outcome in which every intersection abstains."""
-        layout = self.layout
-        return pack_abstain(self._bundle.hash, layout.phase_ns, layout.intersection_ids, reason)
+        if reason not in self._abstains:
+            phase_ns, ids = self.layout.phase_ns, self.layout.intersection_ids
+            self._abstains[reason] = pack_abstain(self._bundle.hash, phase_ns, ids, reason)
+        return self._abstains[reason]
 
     def plan_frame(
         self,
         frame: int,
-        budget_bytes: int,
+        budgets_bytes: Sequence[int],
         is_reachable: NDArray[np.bool_],
         hello_poles: set[int],
         mode: PlanMode,
@@ -237,7 +264,7 @@ class SectorPipeline:
         }
         return self._planner.plan_frame(
             frame,
-            budget_bytes,
+            budgets_bytes,
             is_reachable,
             mode,
             other_bundles,
@@ -279,14 +306,14 @@ class SectorPipeline:
             self._recovery.record_results(outcomes.result_frame, has_result & ~is_uneven)
         self.predecessor = None
         if fused_frame is not None and frame - fused_frame > _MAX_PLANNER_IDLE_FRAMES:
-            self._planner = SectorPlanner(self.layout, self._bundle, self._policy, self.fusion)
+            self._planner = SectorPlanner(self.layout, self._bundle, self._policies, self.fusion)
             self._closed.clear()
 
     def _inherit_impairments(self) -> None:
         """Keep the newest decided result's impairments until their poles have reported here."""
         outcome = self._outcomes.unpack_result()
         reasons = extract_reasons(outcome, self.layout)
-        has_tokens = np.isin(self.layout.pole_ids, outcome.tokens.pole_ids)
+        has_tokens = np.isin(self.layout.pole_ids, outcome.tokens.pole_ids, kind="table")
         self._impairments.inherit_reasons(self._outcomes.result_frame, reasons, has_tokens)
         self._recovery.inherit_reasons(reasons)
         self.views.inherit_reasons(reasons)
@@ -314,7 +341,7 @@ class SectorPipeline:
                 late = self._take_uploads(collection, plan)
                 tokens = late.pole_rows, late.token_indices
                 self._planner.observe_late(collection.frame, late.arrivals, *tokens)
-                self._counters.late_bytes += late.arrived_wire_bytes
+                self._traffic.add_arrivals(late.arrivals, is_late=True)
 
     def _assess_poles(
         self, frame: int, plan: Plan, uploads: UploadBatch, evidence: Evidence

@@ -1,5 +1,7 @@
 """Builds the plan of a proposal: reserves hellos, runs the planner and selects its grants."""
 
+import itertools
+import operator
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -14,7 +16,12 @@ from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.sector.collection import FrameCollection
 from polefuse.sector.frame_plan import NO_GRANTS, FramePlan, GrantSet, encode_plan_part
-from polefuse.sector.grant_ledger import GrantLedger, select_window_rows
+from polefuse.sector.grant_ledger import (
+    LAST_WINDOW_OFFSET,
+    GrantLedger,
+    select_window_rows,
+    sum_sector_bytes,
+)
 from polefuse.sector.layout_changes import transfer_plan
 from polefuse.sector.pipeline import SectorPipeline
 from polefuse.sector.receivers import ReceiverMonitor
@@ -32,7 +39,7 @@ from polefuse.wire.plan import Plan
 
 def _compute_added_bytes(plan: Plan, settings: SectorSettings, frame: int) -> NDArray[np.int64]:
     """Return the bytes that each grant of plan adds to the reserved hellos of frame."""
-    hello_bytes = settings.compute_spare_hello_bytes(frame, settings.layout.pole_ids)
+    hello_bytes = settings.compute_spare_hello_bytes(frame)
     return np.asarray(np.maximum(plan.byte_limits - plan.replaces_hello * hello_bytes, 0))
 
 
@@ -50,19 +57,24 @@ class _Draft:
         self._byte_limits: list[int] = plan.byte_limits.tolist()
         self._rows = {row for row in roster.boots if self._byte_limits[row] > 0}
         self._window_contents: dict[int, bytes] = {}  # by cohort
+        fractions = (len(self._rows.intersection(b.rows)) / len(b.rows) for b in settings.budgets)
+        # The lowest among the radio sectors that have a grant.
+        self.granted_fraction = min(filter(None, fractions), default=0.0)
 
-    @property
-    def granted_count(self) -> int:
-        return len(self._rows)
+    def build_frame_grants(self, frame: int, ledger: GrantLedger) -> tuple[GrantSet, list[int]]:
+        """Return the frame grants of the plan of frame, and the hello bytes that they use.
 
-    def build_frame_grants(self, frame: int, ledger: GrantLedger) -> tuple[GrantSet, int]:
-        """Return the frame grants of the plan of frame, and the hello bytes that they use."""
+        Those are by radio sector, or empty if there are none.
+        """
         added_bytes = self._byte_limits
-        if self.settings.hello_stride > 1:
+        if self.settings.has_spare_hellos:
             added_bytes = _compute_added_bytes(self.plan, self.settings, frame).tolist()
         rows = ledger.select_frame_rows(frame, self.settings, self._rows, added_bytes)
         grants = self._build_grant_set(rows, self.roster.encoded_boots) if rows else NO_GRANTS
-        return grants, grants.total_bytes - sum(map(added_bytes.__getitem__, rows))
+        if added_bytes is self._byte_limits:
+            return grants, []
+        totals = sum_sector_bytes(self.settings, rows, added_bytes)
+        return grants, list(map(operator.sub, grants.sector_bytes, totals))
 
     def build_window_content(self, frame: int) -> bytes:
         """Return the encoded window grants of the plan of frame."""
@@ -76,8 +88,8 @@ class _Draft:
         return self._window_contents[cohort]
 
     def _build_grant_set(self, rows: list[int], boots: bytes) -> GrantSet:
-        total_bytes = sum(map(self._byte_limits.__getitem__, rows))
-        return GrantSet(rows, *pack_grants(self._granted_plan, rows), total_bytes, boots)
+        sector_bytes = sum_sector_bytes(self.settings, rows, self._byte_limits)
+        return GrantSet(rows, *pack_grants(self._granted_plan, rows), sector_bytes, boots)
 
 
 class PlanBuilder:
@@ -89,15 +101,26 @@ class PlanBuilder:
         self.receivers = ReceiverMonitor(node)
         self._node, self._load = node, load
         self._sessions, self._ledger = sessions, ledger
-        # Of each cohort's newest window, proposed or decided.
-        self._served_counts = [SKIP_PERIOD_FRAMES] * GRANT_WINDOW_FRAMES
+        # By frame, the lowest of the windows that cover it, if any of them sheds frames.
+        self._served_counts: dict[int, int] = {}
         self._draft: _Draft | None = None
         self._restored: tuple[Sequence[GrantSet], int, Plan] | None = None  # with its pole count
 
     def adopt_plan(self, frame: int, plan: FramePlan) -> None:
         """Continue from the choices of the replica that planned frame."""
         self.receivers.adopt_exclusions(frame, plan.excluded_nodes)
-        self._served_counts[frame % GRANT_WINDOW_FRAMES] = plan.served_count
+        self._record_served_count(frame, plan.window_offsets, plan.served_count)
+
+    def continue_plan(self, frame: int, phase_ns: int, previous: FramePlan) -> FramePlan:
+        """Return what the decided windows imply for frame, whose own plan is not decided."""
+        served_count = self._served_counts.get(frame, SKIP_PERIOD_FRAMES)
+        is_served = is_frame_served(frame, phase_ns, served_count)
+        return FramePlan(
+            previous.receivers,
+            previous.first_batch_offset_ns,
+            is_shed=previous.is_shed or not is_served,
+            last_batch_offset_ns=previous.last_batch_offset_ns,
+        )
 
     def build_plan(
         self,
@@ -113,13 +136,14 @@ class PlanBuilder:
         get_settings returns the settings of a frame, and compute_latest_close_ns the last offset
         from capture at which a frame with given receivers can close.
         """
-        settings, last_settings = get_settings(frame), get_settings(frame + GRANT_WINDOW_FRAMES)
+        settings, last_settings = get_settings(frame), get_settings(frame + LAST_WINDOW_OFFSET)
         is_own = owner_node == self._node  # Another owner sheds by its own load.
         served_count = compute_served_count(self._load.planned_share if is_own else 1)
         # A frame is served only if all the windows that cover it include it.
-        lowest_count = min(served_count, *self._served_counts)
+        lowest_count = min(served_count, self._served_counts.get(frame, served_count))
         is_served = is_frame_served(frame, settings.layout.phase_ns, lowest_count)
-        self._served_counts[frame % GRANT_WINDOW_FRAMES] = served_count
+        offsets = self._ledger.choose_offsets(frame, not self._load.needs_prompt_plans)
+        self._record_served_count(frame, offsets, served_count)
         draft = self._draft
         # The plan of a shed frame only renews windows, for which the previous draft will do.
         if is_served or not (
@@ -129,13 +153,18 @@ class PlanBuilder:
         has_window = settings.revision == last_settings.revision  # It stays within its epoch.
         receivers: tuple[int, ...] = (owner_node,)  # A relay would cost two more wake-ups.
         if not (self._load.is_shedding and is_own):
-            receivers = self.receivers.choose_receivers(settings, owner_node, draft.granted_count)
+            receivers = self.receivers.choose_receivers(
+                settings, owner_node, draft.granted_fraction
+            )
         first_ns = last_ns = SHED_CLOSE_OFFSET_NS
-        frame_grants, replaced_bytes = NO_GRANTS, 0
+        frame_grants = NO_GRANTS
+        hello_bytes = [budget.get_hello_bytes(frame) for budget in settings.budgets]
         if is_served:
             latest_ns = compute_latest_close_ns(receivers)
             first_ns, last_ns = pipeline.predict_batch_offsets_ns(draft.plan, latest_ns)
             frame_grants, replaced_bytes = draft.build_frame_grants(frame, self._ledger)
+            if replaced_bytes:
+                hello_bytes = list(map(operator.sub, hello_bytes, replaced_bytes))
         return FramePlan(
             receivers=receivers,
             first_batch_offset_ns=first_ns,
@@ -143,9 +172,10 @@ class PlanBuilder:
             is_shed=not is_served,
             served_count=served_count,
             revision=last_settings.revision,
-            hello_bytes=settings.get_hello_bytes(frame) - replaced_bytes,
+            hello_bytes=tuple(hello_bytes),
             frame_grants=frame_grants,
             window_content=draft.build_window_content(frame) if has_window else b"",
+            window_offsets=offsets,
             excluded_nodes=self.receivers.excluded_nodes,
         )
 
@@ -161,10 +191,22 @@ class PlanBuilder:
         self._restored = grant_sets, pole_count, plan
         return exclude_skipping_poles(plan, collection.frame)
 
-    def sum_granted_bytes(self, collection: FrameCollection) -> int:
-        """Return the bytes that poles may send in the frame of collection, hellos included."""
-        plan = self.restore_plan(collection, len(collection.pole_ids))
-        return int(plan.byte_limits.sum()) + collection.plan.hello_bytes
+    def sum_granted_bytes(self, collection: FrameCollection, settings: SectorSettings) -> list[int]:
+        """Return by radio sector what poles may send in the frame of collection, with hellos."""
+        limits = self.restore_plan(collection, len(collection.pole_ids)).byte_limits
+        hello_bytes = itertools.chain(collection.plan.hello_bytes, itertools.repeat(0))
+        return [
+            int(limits[budget.rows.start : budget.rows.stop].sum()) + next(hello_bytes)
+            for budget in settings.budgets
+        ]
+
+    def _record_served_count(self, frame: int, offsets: tuple[int, int], served_count: int) -> None:
+        """Record the served_count of the window in the plan of frame."""
+        if self._served_counts or served_count < SKIP_PERIOD_FRAMES:
+            counts = {key: count for key, count in self._served_counts.items() if key >= frame}
+            for offset in range(*offsets) if served_count < SKIP_PERIOD_FRAMES else ():
+                counts[frame + offset] = min(counts.get(frame + offset, served_count), served_count)
+            self._served_counts = counts
 
     def _run_planner(
         self,
@@ -176,12 +218,14 @@ class PlanBuilder:
     ) -> _Draft:
         roster = self._sessions.get_roster(pipeline.pole_ids)
         spare_hello_bytes = None
-        if settings.hello_stride > 1:
-            spare_hello_bytes = settings.compute_spare_hello_bytes(frame, pipeline.layout.pole_ids)
+        has_same_poles = pipeline.pole_ids == settings.pole_ids
+        if settings.has_spare_hellos and has_same_poles:
+            spare_hello_bytes = settings.compute_spare_hello_bytes(frame)
             spare_hello_bytes[roster.is_legacy] = 0
+        budgets_bytes = {b.sector_id: b.compute_available_bytes(frame) for b in settings.budgets}
         plan = pipeline.plan_frame(
             frame,
-            settings.compute_available_bytes(frame),
+            [budgets_bytes.get(item.sector, 0) for item in pipeline.layout.radio_layouts],
             roster.is_booted,
             self._sessions.take_hello_poles(),
             mode,
@@ -189,7 +233,7 @@ class PlanBuilder:
             self._sessions.extra_header_bytes,
             spare_hello_bytes,
         )
-        if pipeline.pole_ids != settings.pole_ids:
+        if not has_same_poles:
             plan = transfer_plan(plan, pipeline.pole_ids, settings.pole_ids)
             roster = self._sessions.get_roster(settings.pole_ids)
         draft = self._draft

@@ -1,31 +1,14 @@
-"""Reports the owner's pole calibration, and copies it to the standbys for a takeover."""
+"""Reports the owner's pole calibration."""
 
 import math
-from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
 
 from polefuse.config.site import Sector
-from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.fusion.interface import PoleHealth
-from polefuse.replication.interface import PeerMessage
 from polefuse.sector.pipeline import SectorPipeline
 from polefuse.sector.status import LatencyCorrection, PoseCorrection, SectorStatus
-
-# A relay begins with one such byte, followed by MessagePack, in which the byte is never used.
-SNAPSHOT_PREFIX: Final = b"\xc1\xc1"
-_SNAPSHOT_PERIOD_FRAMES: Final = 3 * FRAMES_PER_SECOND
-
-
-def build_snapshot_messages(
-    pipeline: SectorPipeline, frame: int, standby_nodes: set[int]
-) -> list[PeerMessage]:
-    """Return the messages that are due when the owner's own outcome for frame is decided."""
-    if (frame + pipeline.layout.sector) % _SNAPSHOT_PERIOD_FRAMES:
-        return []
-    payload = SNAPSHOT_PREFIX + pipeline.fusion.pack_snapshot()
-    return [PeerMessage(node, payload, is_bulk=True) for node in sorted(standby_nodes)]
 
 
 def _describe_evidence(health: PoleHealth, row: int) -> str:

@@ -1,15 +1,18 @@
 """Closes the frames that replication asks for, and proposes their outcomes and plans."""
 
+from collections.abc import Generator
 from functools import partial
 from typing import Final
 
 from msgspec.structs import replace
 
 from polefuse.config.site import Sector
-from polefuse.constants import EVIDENCE_WINDOW_FRAMES, PLAN_LEAD_FRAMES
+from polefuse.constants import DEADLINE_NS, EVIDENCE_WINDOW_FRAMES, PLAN_LEAD_FRAMES
+from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.replication.interface import Decision, Instant, ProposalRequest
 from polefuse.replication.limits import NEVER_NS
+from polefuse.replication.load.fair_share import FrameCredit
 from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.replica import Replica
 from polefuse.results.packing import pack_outcome, unpack_outcome
@@ -33,9 +36,8 @@ from polefuse.sector.sessions import SessionTable
 from polefuse.sector.settings import SectorSettings, decode_settings
 from polefuse.sector.shedding import (
     EARLIEST_PROPOSAL_OFFSET_NS,
+    SHED_CLOSE_OFFSET_NS,
     choose_plan_mode,
-    compute_served_count,
-    is_frame_served,
 )
 from polefuse.sector.status import SectorCounters
 from polefuse.storage.values import Epoch, EpochSettings, Owner
@@ -67,8 +69,11 @@ class FrameProposer:
         self._plans, self._ingest, self._counters = plans, ingest, counters
         self._sessions = sessions
         self._is_takeover: dict[int, bool] = {}  # by requested frame
+        self._credit = FrameCredit(load.credit, settings.layout.phase_ns)
+        self._claimed_frame = 0  # the newest for which _credit has decided
+        self._anticipated_frames: list[int] = []  # of _is_takeover, without a decided owner
         self._proposals: dict[int, tuple[bytes, bytes, Owner]] = {}  # by undecided frame
-        self._close_times_ns: dict[int, int] = {}  # of _proposals
+        self._close_times_ns: dict[int, int] = {}  # of _proposals; monotonic
         self._close_timer: CloseTimer | None = None  # of the oldest requested frame
         model_hash = bundles.list_hashes(settings)[0]
         self._settings = {settings.build_configuration(model_hash).payload: settings}
@@ -93,6 +98,7 @@ class FrameProposer:
         previous = self._target
         if (
             settings.sector.budget_bytes != previous.sector.budget_bytes
+            or settings.sector.joined_sectors != previous.sector.joined_sectors
             or settings.pole_ids != previous.pole_ids
         ):
             self._settings.clear()
@@ -132,6 +138,12 @@ class FrameProposer:
     def update_requests(self, time_ns: int, requests: list[ProposalRequest]) -> None:
         """Add requests, and remove those whose frames have been decided."""
         decided_frame = self.outcomes.newest_frame
+        for frame in self._anticipated_frames:
+            if frame <= decided_frame + PLAN_LEAD_FRAMES:  # Its owner is known.
+                self._is_takeover.pop(frame, None)
+        self._anticipated_frames = [
+            frame for frame in self._anticipated_frames if frame in self._is_takeover
+        ]
         pending = self._is_takeover | dict(requests)
         self._is_takeover = {key: value for key, value in pending.items() if key > decided_frame}
         self._proposals = {
@@ -140,12 +152,20 @@ class FrameProposer:
         self._close_times_ns = {key: self._close_times_ns[key] for key in self._proposals}
         self.update_deadline(time_ns)
 
+    def anticipate_request(self, time_ns: int, provisional: FrameCollection) -> None:
+        """Close provisional on time if an own, undecided proposal names this replica for it."""
+        proposal = self._proposals.get(provisional.frame - PLAN_LEAD_FRAMES)
+        is_named = proposal is not None and proposal[2] == self._replica.identity
+        if is_named and provisional.is_owned and provisional.frame not in self._is_takeover:
+            self._anticipated_frames.append(provisional.frame)
+            self.update_requests(time_ns, [ProposalRequest(provisional.frame, is_takeover=False)])
+
     def record_decision(self, time_ns: int, decision: Decision) -> None:
         """Tell the load controller how long the frame of decision has taken."""
         age_ns = time_ns - self.pipeline.layout.get_capture_ns(decision.frame)
-        commit_ns = time_ns - self._close_times_ns.get(decision.frame, time_ns)
         is_own = decision.author == self._replica.identity
-        self._load.record_decision(age_ns, commit_ns if is_own else None)
+        close_ns = self._close_times_ns.get(decision.frame) if is_own else None
+        self._load.record_decision(time_ns - self._replica.clock_offset_ns, age_ns, close_ns)
 
     def update_deadline(self, time_ns: int) -> None:
         """Set deadline_ns after a request, a decision or a relay."""
@@ -153,16 +173,21 @@ class FrameProposer:
             self.deadline_ns = NEVER_NS
             return
         collection = self._ingest.collections.get(min(self._is_takeover))
-        if collection and collection.plan.is_shed:
-            deadline_ns = collection.batch_ns
+        if collection and collection.is_shed:
+            deadline_ns = min(collection.batch_ns, collection.capture_ns + SHED_CLOSE_OFFSET_NS)
         else:
             previous_frame = max([self.outcomes.newest_frame, *self._proposals])
             deadline_ns = self._get_close_timer().get_deadline_ns(previous_frame)
         # Lag is measured from deadline_ns, so it is never earlier than the frame became due.
         self.deadline_ns = max(deadline_ns, min(time_ns, self.deadline_ns))
 
-    def handle_deadline(self, now: Instant, time_ns: int) -> dict[int, RelayMessage]:
-        """Propose the oldest requested frame, or return requests for another batch, by node."""
+    def handle_deadline(
+        self, now: Instant, time_ns: int
+    ) -> Generator[None, None, dict[int, RelayMessage]]:
+        """Propose the oldest requested frame, or return requests for another batch, by node.
+
+        A long fusion yields between its steps. This replica must get no input before its end.
+        """
         self._ingest.process_datagrams(time_ns, time_ns - now.monotonic_ns)
         for earlier in self._ingest.open_collections:
             if earlier.frame >= min(self._is_takeover):
@@ -170,15 +195,17 @@ class FrameProposer:
             # Fusion cannot go back, so a takeover of this frame would otherwise have to abstain.
             if earlier.direct_logs and earlier.frame not in self._proposals:
                 self._is_takeover[earlier.frame] = True
+        request_count = len(self._is_takeover)
         self._propose_shed_frames(now, time_ns)
         self.update_deadline(time_ns)
-        if time_ns < self.deadline_ns:
+        # Their messages must not wait for a fusion.
+        if time_ns < self.deadline_ns or len(self._is_takeover) < request_count:
             return {}
         closing, requests = self._get_close_timer(), {}
         collection, node = closing.collection, self._replica.identity.node
         is_abstaining = self.outcomes.result_frame < self.outcomes.newest_frame
         if collection.is_closed or closing.check_close(time_ns, self.pipeline, is_abstaining):
-            self._propose_frame(now, time_ns, collection, closing.plan)
+            yield from self._propose_frame(now, time_ns, collection, closing.plan)
             self._propose_shed_frames(now, time_ns)
         else:
             self.announce_close(collection)
@@ -189,15 +216,33 @@ class FrameProposer:
         self.update_deadline(time_ns)
         return requests
 
+    def find_fusion_rank(self, time_ns: int) -> int:
+        """Return 0 unless handle_deadline may fuse a frame at time_ns; older frames rank lower."""
+        if time_ns < self.deadline_ns:
+            return 0
+        frame = min(self._is_takeover)
+        capture_ns = self.pipeline.layout.get_capture_ns(frame)
+        collection = self._ingest.collections.get(frame)
+        is_late = time_ns - capture_ns > self._load.latest_fusion_offset_ns
+        is_shed = collection is not None and self._is_shed(time_ns, collection)
+        if is_late or is_shed or frame in self._proposals:
+            return 0
+        return capture_ns - self._credit.priority_ns * self._load.is_shedding
+
     def announce_close(self, collection: FrameCollection) -> None:
         """Tell the register of the batch of collection, from which it times a takeover."""
-        offset_ns = collection.batch_ns - collection.capture_ns
-        self._replica.expect_close(collection.frame, offset_ns, collection.plan.receivers)
+        if not collection.is_provisional:
+            offset_ns = collection.batch_ns - collection.capture_ns
+            self._replica.expect_close(collection.frame, offset_ns, collection.plan.receivers)
 
     def _get_close_timer(self) -> CloseTimer:
         frame = min(self._is_takeover)
         # The epoch of frame may have been learned since its timer was created.
         if self.get_settings(frame).revision != self._pipeline_settings.revision:
+            self._close_timer = None
+        # A decided plan replaces a provisional collection.
+        timer, current = self._close_timer, self._ingest.collections.get(frame)
+        if timer and timer.collection.is_provisional and timer.collection is not current:
             self._close_timer = None
         if self._close_timer is None or self._close_timer.collection.frame != frame:
             collection = self._prepare_frame(frame)
@@ -226,33 +271,47 @@ class FrameProposer:
                 return
             if time_ns < collection.capture_ns + EARLIEST_PROPOSAL_OFFSET_NS:
                 return
-            self._propose_frame(now, time_ns, self._prepare_frame(frame), None)
+            [*self._propose_frame(now, time_ns, self._prepare_frame(frame), None)]  # has no steps
 
     def _is_shed(self, time_ns: int, collection: FrameCollection) -> bool:
         """An overloaded worker does not wait for its plans to take effect."""
-        load = self._load
-        if collection.plan.is_shed or not load.is_shedding or self._replica.is_passed_over:
-            return collection.plan.is_shed
-        served_count = compute_served_count(load.frame_share)
-        is_served = is_frame_served(collection.frame, self.pipeline.layout.phase_ns, served_count)
-        is_late = time_ns - collection.capture_ns > load.latest_fusion_offset_ns
-        return not is_served or is_late
+        load, plan = self._load, collection.plan
+        if collection.is_shed or not load.is_busy or self._replica.is_passed_over:
+            return collection.is_shed
+        frame, age_ns = collection.frame, time_ns - collection.capture_ns
+        if load.has_competing_frames and frame > self._claimed_frame:
+            self._claimed_frame = frame
+            share = load.frame_share * SKIP_PERIOD_FRAMES / max(plan.served_count, 1)
+            collection.is_shed = not self._credit.claim_frame(frame, share)
+        is_late = load.has_competing_frames and age_ns > load.latest_fusion_offset_ns
+        if self._close_times_ns.get(frame - 1) == time_ns - self._replica.clock_offset_ns:
+            # Unless it is shed now, it needs another timer.
+            is_late = load.is_next_timer_late(age_ns, plan.first_batch_offset_ns)
+        if is_late and not collection.is_shed:
+            collection.is_shed = True
+            if frame == self._claimed_frame:
+                self._credit.refund_frame(frame)
+        return collection.is_shed
 
     def _propose_frame(
         self, now: Instant, time_ns: int, collection: FrameCollection, grants: Plan | None
-    ) -> None:
+    ) -> Generator[None, None, None]:
         """Propose the frame of collection. grants is None if the frame is shed."""
         frame = collection.frame
         is_takeover = self._is_takeover.pop(frame)
         is_late = time_ns - collection.capture_ns > self._load.latest_fusion_offset_ns
+        if frame in self._anticipated_frames and (is_late or not collection.log):
+            return  # This replica may be cut off, and another one may have a result.
         if is_late and not is_takeover and self._replica.is_passed_over:
             return  # An abstain could precede the standby's result.
         # A takeover of a frame that this replica has already proposed reuses that proposal.
         if frame not in self._proposals:
-            self._proposals[frame] = self._build_proposal(
-                now, time_ns, collection, grants, is_takeover
+            collection.close_ns = time_ns
+            steps = self._build_proposal(now, time_ns, collection, grants, is_takeover)
+            self._proposals[frame] = yield from self._load.meter.run_proposal(
+                now.monotonic_ns, steps
             )
-            self._close_times_ns[frame] = time_ns
+            self._close_times_ns[frame] = now.monotonic_ns
             self._counters.proposed_frame_count += 1
             if grants is not None:
                 self.proposed_collection = collection
@@ -265,12 +324,12 @@ class FrameProposer:
         collection: FrameCollection,
         grants: Plan | None,
         is_takeover: bool,
-    ) -> tuple[bytes, bytes, Owner]:
+    ) -> Generator[None, None, tuple[bytes, bytes, Owner]]:
         plans, pipeline = self._plans, self.pipeline
         collection.is_closed = True
         is_skipping = self._load.is_shedding
         # In an overload, uploads are missing because their grants were late.
-        if grants is not None and not is_skipping:
+        if grants is not None and not (is_skipping or collection.is_provisional):
             plans.receivers.observe_frame(collection)
         frame = collection.frame + PLAN_LEAD_FRAMES
         plans.receivers.observe_members(
@@ -284,20 +343,23 @@ class FrameProposer:
             now,
             collection.frame,
             plans.receivers.is_starved and not (is_takeover or is_skipping),
-            load.prefers_other_owner and not is_takeover,
+            load.lacks_cpu and not is_takeover,
         )
         age_ns = time_ns - collection.capture_ns
         is_on_time = age_ns <= load.latest_fusion_offset_ns
+        if self.outcomes.result_frame > pipeline.fusion.newest_frame:
+            is_on_time = age_ns <= load.latest_seeding_offset_ns
         has_busy_peer = self._replica.has_busy_peer(collection.frame, collection.plan.receivers)
         mode = choose_plan_mode(load.level, has_busy_peer)
-        is_overload = is_skipping or collection.plan.is_shed
+        is_overload = is_skipping or collection.is_shed
         self._counters.overload_frame_count += is_overload
         self._counters.economy_frame_count += mode != PlanMode.NORMAL
         is_failover = is_takeover and not collection.has_arrivals
         is_receiver = self._replica.identity.node in collection.plan.receivers
         # Seeding the slots costs several fusions, and would yield only an older frame's evidence.
         may_fuse = is_on_time and not (is_failover and not is_receiver and load.is_short_of_time)
-        load.record_proposal(not collection.plan.is_shed, grants is not None and may_fuse, age_ns)
+        lag_ns = 0 if is_takeover else time_ns - self.deadline_ns
+        load.record_proposal(grants is not None and may_fuse, age_ns, lag_ns)
         if grants is not None and may_fuse and collection.frame > pipeline.fusion.newest_frame:
             reason = AbstainReason.FAILOVER if is_failover else AbstainReason.NO_EVIDENCE
             if is_skipping:
@@ -309,12 +371,15 @@ class FrameProposer:
             )
             declarations = self._ingest.declarations.collect_declarations(self._sessions.by_pole)
             pipeline.coverage_maps.set_declarations(declarations)
-            outcome = pipeline.fuse_frame(collection, grants, reason)
+            outcome = yield from pipeline.fuse_frame(collection, grants, reason)
             self.outcomes.record_proposal(collection.frame, self._pipeline_settings)
+            yield
         else:
             is_overload |= not (is_on_time or is_failover) and load.is_busy
             reason = AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
-            if is_overload and self._replica.was_paused(collection.frame):
+            # A frame that is shed on time has lost nothing through a pause.
+            is_foreseen = load.planned_share < 1 and age_ns < DEADLINE_NS
+            if is_overload and not is_foreseen and self._replica.was_paused(collection.frame):
                 reason = AbstainReason.OUTAGE
             outcome = pipeline.build_abstain(reason)
         if self._pipeline_settings.is_empty:

@@ -19,7 +19,11 @@ _FAILURE_FRAME_COUNT: Final = 2
 _LAST_STANDBY_FRAME_COUNT: Final = PLAN_LEAD_FRAMES + 2
 # A delivery cancels the losses that are at least this old.
 _LOSS_MEMORY_FRAMES: Final = 3
+# The uploads of a frame that has closed early are counted this much later.
+_LATE_FRAMES: Final = 2
 _EXCLUSION_FRAMES: Final = 2 * FRAMES_PER_SECOND
+# Another owner can do better only if an upload, or a hello through a peer, is this recent.
+_CONTACT_FRAMES: Final = 5 * FRAMES_PER_SECOND
 # With fewer poles uploading, the loss of one of two receivers would leave intersections blind.
 _PAIR_GRANTED_FRACTION: Final = 0.7
 
@@ -35,8 +39,9 @@ class ReceiverMonitor:
         self._avoided_nodes: Sequence[int] = ()
         self._node = node
         self._loss_counts: dict[int, dict[int, int]] = {}  # by node, then frame
-        self._starved_count = 0
+        self._starved_count = self._contact_frame = 0
         self._excluded_frames: dict[int, int] = {}  # by node
+        self._shortened: list[FrameCollection] = []  # not yet judged, oldest first
 
     @property
     def is_starved(self) -> bool:
@@ -49,7 +54,17 @@ class ReceiverMonitor:
         return tuple(self._excluded_frames)
 
     def observe_frame(self, collection: FrameCollection) -> None:
-        """Count the uploads of a closing frame that went to a receiver that delivered none."""
+        """Observe a closing frame. One that closes early is judged with its late uploads."""
+        while self._shortened and self._shortened[0].frame + _LATE_FRAMES <= collection.frame:
+            if (earlier := self._shortened.pop(0)).frame + _LATE_FRAMES == collection.frame:
+                self._observe_deliveries(earlier)
+        if collection.is_shortened:
+            self._shortened.append(collection)
+        else:
+            self._observe_deliveries(collection)
+
+    def _observe_deliveries(self, collection: FrameCollection) -> None:
+        """Count the uploads of collection that went to a receiver that delivered none."""
         frame, receivers = collection.frame, collection.plan.receivers
         delivering = collection.find_delivering_nodes(self._node)
         for node in delivering.intersection(self._loss_counts):
@@ -57,18 +72,20 @@ class ReceiverMonitor:
             if recent := {key: item for key, item in entries if frame - key < _LOSS_MEMORY_FRAMES}:
                 self._loss_counts[node] = recent
         if delivering:
-            self._starved_count = 0
+            self._starved_count, self._contact_frame = 0, frame
         if delivering.issuperset(receivers):
             return
-        rows = chain.from_iterable(grants.pole_rows for grants in collection.grant_sets)
-        counts = Counter(select_receiver(receivers, frame, row, ordinal=0) for row in rows)
         if delivering:
+            rows = chain.from_iterable(grants.pole_rows for grants in collection.grant_sets)
+            counts = Counter(select_receiver(receivers, frame, row, ordinal=0) for row in rows)
             for node in counts.keys() - delivering:
                 self._count_losses(collection, node, counts[node])
         else:
-            self._starved_count += counts.total()
+            self._starved_count += sum(len(grants.pole_rows) for grants in collection.grant_sets)
             if self.is_starved:
                 self._excluded_frames.clear()
+            if frame > self._contact_frame + _CONTACT_FRAMES:  # The poles are down.
+                self._starved_count = 0
 
     def observe_members(self, is_member_down: bool, avoided_nodes: Sequence[int]) -> None:
         """Record what the replicas' heartbeats show. Replica describes avoided_nodes."""
@@ -81,6 +98,8 @@ class ReceiverMonitor:
 
     def observe_hello(self, node: int, frame: int) -> None:
         """Readmit node, which has received a hello and reached this replica with it."""
+        if node != self._node:
+            self._contact_frame = max(self._contact_frame, frame)
         if frame >= self._excluded_frames.get(node, frame) + _EXCLUSION_FRAMES:
             self._readmit_node(node)
 
@@ -90,16 +109,16 @@ class ReceiverMonitor:
         self._starved_count = 0
 
     def choose_receivers(
-        self, settings: SectorSettings, owner_node: int, granted_count: int
+        self, settings: SectorSettings, owner_node: int, granted_fraction: float
     ) -> tuple[int, ...]:
-        """Return the receivers of a frame in which granted_count poles upload."""
+        """Return the receivers of a frame in which granted_fraction of the poles upload."""
         # With a member down, every quorum needs the owner, so a standby has no use for uploads.
         if settings.routing == "owner" or self._is_member_down:
             return (owner_node,)
         if owner_node != self._node:  # It may have been late, but not for frames that it owns.
             self._readmit_node(owner_node)
         nodes = tuple([node for node in settings.members if node not in self._excluded_frames])
-        is_redundant = granted_count >= _PAIR_GRANTED_FRACTION * len(settings.pole_ids)
+        is_redundant = granted_fraction >= _PAIR_GRANTED_FRACTION
         if settings.routing == "pair" and is_redundant and len(nodes) == REPLICA_COUNT:
             standbys = [node for node in nodes if node != owner_node]
             standby = min(standbys, key=self._avoided_nodes.count)

@@ -24,17 +24,17 @@ def _extrapolate_objects(objects: ObjectTable, frame_count: int) -> ObjectTable:
     return objects._replace(position_xy_m=xy_m, position_covariance_m2=covariance_m2)
 
 
-def find_steady_objects(history: Sequence[tuple[int, bytes]]) -> list[int]:
+def find_steady_objects(new: ObjectTable, history: Sequence[tuple[int, bytes]]) -> list[int]:
     """Return the IDs of the objects whose velocity hardly changed before the end of history.
 
-    history holds frames and packed outcomes in order.
+    history holds frames and packed outcomes in order, and new the objects of the last.
     """
-    frame, packed = history[-1]
+    frame = history[-1][0]
     earlier = [item for item in history if 1 <= (frame - item[0]) / _STEADY_FRAME_COUNT <= 2]
     if not earlier:
         return []
     earlier_frame, earlier_packed = earlier[-1]
-    new, old = unpack_outcome(packed).objects, unpack_outcome(earlier_packed).objects
+    old = unpack_outcome(earlier_packed).objects
     ids, rows, old_rows = np.intersect1d(new.object_ids, old.object_ids, return_indices=True)
     changes_m_s = np.hypot(*(new.velocity_xy_m_s[rows] - old.velocity_xy_m_s[old_rows]).T)
     limit_m_s = _MAX_STEADY_ACCELERATION_M_S2 * FRAME_PERIOD_S * (frame - earlier_frame)

@@ -1,4 +1,4 @@
-"""Compares each pole's images with the requirements of docs/operating/sensors.md."""
+"""Compares each pole's images with the requirements of docs/connect/detectors.md."""
 
 from typing import Final
 

@@ -1,5 +1,6 @@
 """What a replica knows about each pole: its key, its boot and its addresses."""
 
+from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
@@ -8,10 +9,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.site import MAX_HELLO_PERIOD
-from polefuse.constants import IPV6_EXTRA_HEADER_BYTES, PLAN_HORIZON_FRAMES, POLE_PROTOCOL_VERSION
+from polefuse.constants import (
+    GRANT_WINDOW_FRAMES,
+    IPV6_EXTRA_HEADER_BYTES,
+    POLE_PROTOCOL_VERSION,
+)
 from polefuse.logs import log_warning
 from polefuse.native.ciphers import NativeCipher, Operation
 from polefuse.native.uploads import BootCiphers
+from polefuse.replication.limits import GRANT_HORIZON_FRAMES
 from polefuse.sector.address_table import (
     MAX_ADDRESSES_PER_POLE,
     create_address_table,
@@ -29,9 +35,11 @@ from polefuse.wire.sizes import UPLOAD_TAG_LENGTHS
 NO_BOOT_ID: Final = 0
 # Ages, in frames, at which a hello is current.
 _CURRENT_HELLO_AGES: Final = range(-1, 6)
-_PREVIOUS_BOOT_FRAMES: Final = PLAN_HORIZON_FRAMES + _CURRENT_HELLO_AGES.stop
+_PREVIOUS_BOOT_FRAMES: Final = GRANT_HORIZON_FRAMES + _CURRENT_HELLO_AGES.stop
 # Three of the longest hello periods.
 _CONFLICT_FRAMES: Final = 3 * MAX_HELLO_PERIOD
+# Each window repeats its own table of boots, and so do the frame grants.
+_MERGED_TABLE_COUNT: Final = 2 * GRANT_WINDOW_FRAMES
 _MAX_FRAME: Final = 2**63 - 1
 
 
@@ -124,13 +132,14 @@ class SessionTable:
         self._ipv6_poles: set[int] = set()
         self._roster: Roster | None = None
         self._upload_keys: tuple[Sequence[int], NDArray[np.void]] | None = None
-        self._merged_boots = b""
+        self._merged_boots = deque[bytes](maxlen=_MERGED_TABLE_COUNT)
 
     def set_keys(
         self, pole_keys: Mapping[int, bytes], previous_keys: Mapping[int, Sequence[bytes]] = {}
     ) -> None:
         """Replace the valid keys. A pole whose key in use stays valid keeps its session."""
-        self._roster, self._upload_keys, self._merged_boots = None, None, b""
+        self._roster, self._upload_keys = None, None
+        self._merged_boots.clear()
         sessions, self.by_pole = self.by_pole, {}
         addresses = create_address_table(len(pole_keys))
         for index, (pole, secret) in enumerate(pole_keys.items()):
@@ -271,9 +280,9 @@ class SessionTable:
 
     def merge_boots(self, pole_ids: Sequence[int], encoded_boots: bytes) -> None:
         """Adopt the boots of decided grants, unless newer ones are known."""
-        if encoded_boots == self._merged_boots:
+        if encoded_boots in self._merged_boots:
             return
-        self._merged_boots = encoded_boots
+        self._merged_boots.append(encoded_boots)
         for row, boot in decode_boots(encoded_boots).items():
             session = self.by_pole.get(pole_ids[row])
             if session and boot.boot_frame >= session.boot_frame:

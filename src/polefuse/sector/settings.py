@@ -9,13 +9,12 @@ from numpy.typing import NDArray
 
 from polefuse.config.geography import build_layout
 from polefuse.config.layout import SectorLayout
-from polefuse.config.placement import choose_hello_period
 from polefuse.config.pole_file import ReplicaAddress, list_replica_addresses
-from polefuse.config.site import Sector, Site
+from polefuse.config.site import Sector, Site, merge_sectors
 from polefuse.results.packing import pack_abstain, unpack_outcome
 from polefuse.results.tables import AbstainReason
+from polefuse.sector.budgets import RadioBudget, list_hello_bytes
 from polefuse.storage.values import Epoch, EpochSettings
-from polefuse.wire.hello import KEEPALIVE_STRIDE, compute_hello_bytes
 from polefuse.wire.sizes import compute_extra_header_bytes
 
 
@@ -54,68 +53,43 @@ class SectorSettings:
         return compute_extra_header_bytes(address.host for address in self.addresses)
 
     @functools.cached_property
-    def hello_bytes(self) -> list[int]:
-        """The wire bytes of all poles' hellos in a frame, by frame modulo the hello period.
-
-        A removed pole is included: it has no valid key, so nothing can tell it to stop.
-        """
-        return self._list_hello_bytes(np.array(self.sector.used_pole_ids))
-
-    @functools.cached_property
-    def pole_share_bytes(self) -> int:
-        """The byte limit that all poles can have in the same frame, whichever frame it is."""
-        return max(self.sector.budget_bytes - max(self.hello_bytes), 0) // len(self.pole_ids)
+    def budgets(self) -> tuple[RadioBudget, ...]:
+        """One for each of layout.radio_layouts."""
+        budgets: list[RadioBudget] = []
+        for sector in self.sector.radio_sectors:
+            if sector.intersections:
+                first_row = budgets[-1].rows.stop if budgets else 0
+                budgets.append(RadioBudget(sector, first_row, self.extra_header_bytes))
+        return tuple(budgets)
 
     @functools.cached_property
-    def hello_stride(self) -> int:
-        """The hello slots per slot that a pole with grants needs; over 1 after a lower budget.
+    def has_spare_hellos(self) -> bool:
+        return any(budget.hello_stride > 1 for budget in self.budgets)
 
-        It is a power of two, so the slots that it keeps are among those of keep-alive hellos.
-        """
-        ratio = max(choose_hello_period(self.sector) // self.sector.hello_period, 1)
-        return 1 << ratio.bit_length() - 1
-
-    def compute_spare_hello_bytes(
-        self, frame: int, pole_ids: NDArray[np.int64]
-    ) -> NDArray[np.int64]:
-        """Return the bytes of each pole's hello in frame, if an upload may take its place."""
-        period = self.sector.hello_period
-        slot_bytes = compute_hello_bytes(pole_ids, frame, period, self.extra_header_bytes)
-        # The reservation for IPv6 can exceed a budget that holds the hellos of IPv4.
-        slot_bytes = (
-            slot_bytes
-            * self.sector.budget_bytes
-            // max(*self.hello_bytes, self.sector.budget_bytes)
-        )
-        # Neighbouring poles keep different keep-alive slots, which would be in consecutive frames.
-        slots = (frame + pole_ids) // period + KEEPALIVE_STRIDE * pole_ids
-        return np.where(slots % self.hello_stride, slot_bytes, 0)
-
-    def get_hello_bytes(self, frame: int) -> int:
-        """Return the wire bytes that hellos may take in frame."""
-        return self.hello_bytes[frame % self.sector.hello_period]
-
-    def compute_available_bytes(self, frame: int) -> int:
-        """Return the wire bytes that the grants of frame may total."""
-        return max(self.sector.budget_bytes - self.get_hello_bytes(frame), 0)
+    def compute_spare_hello_bytes(self, frame: int) -> NDArray[np.int64]:
+        """Return RadioBudget.compute_spare_hello_bytes for all poles."""
+        return np.concatenate([budget.compute_spare_hello_bytes(frame) for budget in self.budgets])
 
     def limit_budget(self, target: "SectorSettings") -> "SectorSettings":
-        """Return these settings with the budget of a later target, if that is lower.
+        """Return these settings with each budget of a later target that is lower.
 
         Granting less is safe without an epoch, which would wait for a member that is down. The
         poles that target adds may run meanwhile, so the budget also leaves room for their hellos.
         """
         if target.revision <= self.revision:
             return self
-        lower = min(self.sector, target.sector, key=lambda sector: sector.budget_mbit_s)
-        added_ids = np.setdiff1d(target.sector.used_pole_ids, self.sector.used_pole_ids)
-        hello_bytes = max(target._list_hello_bytes(added_ids))
-        budget_mbit_s = lower.budget_mbit_s * max(1 - hello_bytes / lower.budget_bytes, 0)
-        if budget_mbit_s == self.sector.budget_mbit_s:
+        targets = {item.id: item for item in target.sector.radio_sectors}
+        sectors = []
+        for old in self.sector.radio_sectors:
+            new = targets.get(old.id, old)
+            lower = min(old, new, key=lambda sector: sector.budget_mbit_s)
+            added_ids = np.setdiff1d(new.used_pole_ids, old.used_pole_ids)
+            hello_bytes = list_hello_bytes(added_ids, new.hello_period, target.extra_header_bytes)
+            budget_mbit_s = lower.budget_mbit_s * max(1 - max(hello_bytes) / lower.budget_bytes, 0)
+            sectors.append(msgspec.structs.replace(old, budget_mbit_s=budget_mbit_s))
+        if tuple(sectors) == self.sector.radio_sectors:
             return self
-        return replace(
-            self, sector=msgspec.structs.replace(self.sector, budget_mbit_s=budget_mbit_s)
-        )
+        return replace(self, sector=merge_sectors(sectors)[0])
 
     def owns_epochs(self, epochs: list[Epoch]) -> bool:
         """Return whether the non-empty epochs are those of this site and sector."""
@@ -134,26 +108,19 @@ class SectorSettings:
         return EpochSettings(
             revision=self.revision,
             members=self.members,
-            budget_bytes=self.sector.budget_bytes,
+            budget_bytes=self.sector.total_budget_bytes,
             retention_frames=self.retention_frames,
             outage_outcome=self.build_abstain(model_hash, AbstainReason.OUTAGE),
             payload=msgspec.msgpack.encode(self),
             destroyed_nodes=self.destroyed_nodes,
         )
 
-    def _list_hello_bytes(self, pole_ids: NDArray[np.int64]) -> list[int]:
-        period = self.sector.hello_period
-        return [
-            int(compute_hello_bytes(pole_ids, frame, period, self.extra_header_bytes).sum())
-            for frame in range(period)
-        ]
-
 
 def build_sector_settings(site: Site, sector: Sector) -> SectorSettings:
     """Return the settings of sector in site."""
     return SectorSettings(
         revision=site.revision,
-        sector=sector,
+        sector=site.resolve_ranges(sector),
         addresses=list_replica_addresses(site, sector),
         policy=site.policy,
         routing=site.routing,

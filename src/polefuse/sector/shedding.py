@@ -29,6 +29,8 @@ RELEASE_SLACK_NS: Final = 50 * MILLISECOND_NS
 # half of the frames, no two shed frames are adjacent.
 _RANKS: Final = (0, 6, 4, 10, 2, 8, 3, 7, 1, 11, 5, 9)
 assert sorted(_RANKS) == [*range(SKIP_PERIOD_FRAMES)]
+# Sectors whose phases are this far apart serve alternate frames at half of the frames.
+_PHASE_STEP_NS: Final = 20 * MILLISECOND_NS
 _PLAN_MODES: Final = {
     LoadLevel.ECONOMY: PlanMode.ECONOMY,
     LoadLevel.SATURATED: PlanMode.MINIMAL,
@@ -56,7 +58,7 @@ def compute_served_count(frame_share: float) -> int:
 
 def is_frame_served(frame: int, phase_ns: int, served_count: int) -> bool:
     """Select the same frames whoever owns the sector, and others for sectors of other phases."""
-    position = frame + phase_ns // MILLISECOND_NS
+    position = frame + phase_ns // _PHASE_STEP_NS
     return _RANKS[position % SKIP_PERIOD_FRAMES] < served_count
 
 

@@ -7,7 +7,24 @@ from polefuse.replication.interface import ReplicaStatus
 from polefuse.wire.drops import DropReason
 
 
-class SectorCounters(msgspec.Struct):
+class UplinkCounters(msgspec.Struct):
+    """The counters of SectorCounters that also exist for each radio sector."""
+
+    granted_bytes: int = 0
+    arrived_bytes: int = 0  # before the frame closed
+    late_bytes: int = 0
+
+
+class UplinkStatus(msgspec.Struct, frozen=True):
+    """The fields of SectorStatus that also exist for each radio sector with poles."""
+
+    sector: int
+    budget_bytes: int
+    granted_bytes: int
+    counters: UplinkCounters
+
+
+class SectorCounters(UplinkCounters):
     """Totals since the replica started. The sum over a sector's replicas is the sector's total.
 
     The frame, token and byte counts cover the frames that this replica proposed. Bytes are wire
@@ -17,10 +34,7 @@ class SectorCounters(msgspec.Struct):
     proposed_frame_count: int = 0
     economy_frame_count: int = 0  # planned in a cheaper PlanMode than NORMAL
     overload_frame_count: int = 0  # proposed while some frames were too late to fuse
-    granted_bytes: int = 0
-    arrived_bytes: int = 0  # before the frame closed
     fused_bytes: int = 0  # arrived_bytes without unneeded repeats
-    late_bytes: int = 0
     fused_token_count: int = 0
     datagram_count: int = 0  # received from the network, dropped ones included
     hello_count: int = 0
@@ -28,6 +42,8 @@ class SectorCounters(msgspec.Struct):
     drop_counts: dict[DropReason, int] = msgspec.field(
         default_factory=lambda: dict.fromkeys(DropReason, 0)
     )
+    # By radio sector ID. A SectorStatus has them in its own uplinks instead.
+    uplinks: dict[int, UplinkCounters] = msgspec.field(default_factory=dict)
 
 
 class IntersectionStatus(msgspec.Struct, frozen=True):
@@ -117,6 +133,7 @@ class SectorStatus(msgspec.Struct, frozen=True):
     keyless_poles: tuple[int, ...] = ()  # those of silent_poles that have no valid key
     # By pole ID, the measured values that miss the sensor requirements. Such a pole is no fault.
     weak_sensors: dict[int, str] = msgspec.field(default_factory=dict)
+    uplinks: tuple[UplinkStatus, ...] = ()
 
     def list_pole_faults(self) -> dict[str, dict[int, str]]:
         """Return by the name of each fault, and then by pole ID, a description for operators."""

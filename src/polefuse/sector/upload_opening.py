@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.native.ciphers import Bytes
 from polefuse.native.uploads import NONCE_PREFIX_BYTES, Buffers, allocate_buffers, decrypt_upload
 from polefuse.sector.address_table import ADDRESS_WORDS, update_entries
@@ -17,6 +17,7 @@ from polefuse.sector.datagram_batch import (
     compute_entry_bytes,
     write_bytes,
 )
+from polefuse.simd.arrays import prefetch_rows
 from polefuse.wire.drops import DropReason
 from polefuse.wire.reassembly import ENTRY_HEADER, write_entry_header
 from polefuse.wire.sizes import UPLOAD_HEADER_BYTES, UPLOAD_TAG_BYTES
@@ -95,6 +96,26 @@ def _authenticate_upload(
     return _UNAUTHENTICATED, 0, guess_count
 
 
+@internal_kernel
+def _prefetch_keys(
+    content: Bytes,
+    entries: NDArray[np.int64],
+    entry_count: int,
+    residue: int,
+    keys: NDArray[np.void],
+    addresses: NDArray[np.int64],
+) -> None:
+    """Start loading the state of the senders, whose cache misses would follow one another."""
+    for index in range(entry_count):
+        if entries[1, index] == residue:
+            row, _, _ = read_upload_header(content, entries[0, index] + ENTRY_HEADER_BYTES)
+            if row < len(keys):
+                prefetch_rows(addresses, keys[row]["session_index"], 1)
+                prefetch_rows(keys, row, 1)
+                for handle in (keys[row]["ciphers"][0], keys[row]["mask_ciphers"][0]):
+                    prefetch_rows(content, handle - np.int64(content.ctypes.data), 1)
+
+
 @kernel
 def open_uploads(
     batch: bytes,
@@ -120,6 +141,7 @@ def open_uploads(
     context, scratch = allocate_buffers()
     write_bytes(context, 0, np.frombuffer(nonce_and_destination, np.uint8))
     positions, residues, verdicts, verdict_rows = entries[0], entries[1], entries[2], entries[3]
+    _prefetch_keys(content, entries, entry_count, frame % FRAME_WINDOW, keys, addresses)
     log_bytes = verdict_count = guess_count = 0
     for index in range(entry_count):
         if residues[index] != frame % FRAME_WINDOW:

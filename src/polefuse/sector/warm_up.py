@@ -8,10 +8,11 @@ from polefuse.codec.bundle import BUILT_IN_NAMES, DETECTION_BUNDLE_NAME, ModelBu
 from polefuse.codec.decoding import decode_measurements
 from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
-from polefuse.constants import CLASS_COUNT, MODALITY_NAMES, PLAN_LEAD_FRAMES
+from polefuse.constants import CLASS_COUNT, MODALITY_NAMES, PLAN_LEAD_FRAMES, TOKENS_PER_POLE
+from polefuse.fusion.interface import Coverage
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.modes import PlanMode
-from polefuse.planner.sector_planner import SectorPlanner, create_policy
+from polefuse.planner.sector_planner import SectorPlanner, create_policies
 from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_results
@@ -21,7 +22,7 @@ from polefuse.sector.bundles import SectorBundles
 from polefuse.sector.collection import FrameCollection
 from polefuse.sector.frame_plan import FramePlan
 from polefuse.sector.outcomes import DecidedOutcomes
-from polefuse.sector.pipeline import SectorPipeline
+from polefuse.sector.pipeline import SectorPipeline, run_steps
 from polefuse.sector.status import SectorCounters
 from polefuse.wire.body import EMPTY_BODY
 from polefuse.wire.grant import pack_grants, unpack_grants
@@ -47,7 +48,8 @@ _MEASUREMENT_WIDTHS = {
 def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
     """Compile every kernel that bundle, or one that is rolled out later, can reach."""
     # Which kernels run depends on the token sizes: only large ones make the budget bind.
-    loaded = {item.hash: item for item in (bundle, *map(load_bundle, BUILT_IN_NAMES))}
+    # bundle replaces a built-in copy of itself, so that its own cached reference is built.
+    loaded = {item.hash: item for item in (*map(load_bundle, BUILT_IN_NAMES), bundle)}
     for model in loaded.values():
         _run_pipeline(model, loaded, policy)
 
@@ -61,13 +63,21 @@ def compile_fusion() -> None:
     fusion.fuse_frame(0, _NO_INDICES, _NO_INDICES, Measurements(**columns))
 
 
+def compile_calibration() -> None:
+    """Compile the kernels that compile_fusion reaches last."""
+    fusion = SectorFusion(_build_layout(), load_bundle(DETECTION_BUNDLE_NAME))
+    shape = 2, TOKENS_PER_POLE
+    coverage = Coverage(np.zeros(2, np.float32), np.zeros(shape, np.float32), np.zeros(shape, bool))
+    fusion.calibration.observe_frame(0, coverage)
+
+
 def compile_planner() -> None:
     """Compile most kernels of the planner."""
     layout, bundle = _build_layout(), load_bundle(BUILT_IN_NAMES[0])
     fusion = SectorFusion(layout, bundle)
-    policy = create_policy("marginal", layout, bundle, fusion.slot_count)
-    planner = SectorPlanner(layout, bundle, policy, fusion)
-    planner.plan_frame(PLAN_LEAD_FRAMES, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_))
+    policies = create_policies("marginal", layout, bundle, fusion.slot_count)
+    planner = SectorPlanner(layout, bundle, policies, fusion)
+    planner.plan_frame(PLAN_LEAD_FRAMES, [_BINDING_BUDGET_BYTES], np.ones(2, np.bool_))
 
 
 def compile_decoder() -> None:
@@ -114,13 +124,13 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
     users = {compute_bundle_tag(bundle_hash): np.array([False, True]) for bundle_hash in loaded}
     for frame in range(PLAN_LEAD_FRAMES, 4 * PLAN_LEAD_FRAMES, PLAN_LEAD_FRAMES):
         pipeline.plan_frame(
-            frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), PlanMode.MINIMAL
+            frame, [_AMPLE_BUDGET_BYTES], np.ones(2, np.bool_), set(), PlanMode.MINIMAL
         )
         pipeline.plan_frame(
-            frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), PlanMode.NORMAL, users
+            frame, [_AMPLE_BUDGET_BYTES], np.ones(2, np.bool_), set(), PlanMode.NORMAL, users
         )
         plan = pipeline.plan_frame(
-            frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1}, PlanMode.NORMAL
+            frame, [_BINDING_BUDGET_BYTES], np.ones(2, np.bool_), {0, 1}, PlanMode.NORMAL
         )
         plan = unpack_grants(pack_grants(plan, [0, 1])[0], [0, 1], layout.pole_count)
         plan = exclude_skipping_poles(plan, frame)
@@ -129,7 +139,7 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
         collection.log += pack_log_entry((0, 0, True, EMPTY_BODY))
         pipeline.predict_batch_offsets_ns(plan, 0)
         pipeline.is_nearly_complete(collection, plan, 1.0)
-        outcome = _add_object(pipeline.fuse_frame(collection, plan, AbstainReason.NONE))
+        outcome = _add_object(run_steps(pipeline.fuse_frame(collection, plan, AbstainReason.NONE)))
         collection.log += pack_log_entry((1, 0, True, EMPTY_BODY))
         outcomes.add_outcome(frame, outcome, is_own=False)
         pipeline.views.record_repeats(frame, collection.log)

@@ -7,6 +7,7 @@ import numpy as np
 from polefuse.codec.bundle import BUILT_IN_NAMES, load_bundle
 from polefuse.pole.upload_builder import compile_pole_kernels
 from polefuse.precompilation import CompilationJob
+from polefuse.server.runtime.compilation import NODE_JOBS
 from polefuse.simulation.batched.fleet import BatchedFleet
 from polefuse.simulation.batched.shared_world import TrackedViewRing
 from polefuse.simulation.radio.datagrams import concatenate_datagrams, pack_datagrams
@@ -49,8 +50,10 @@ def compile_batched_poles() -> None:
     BatchedFleet(context, 0, ring.read_views).compile_kernels()
 
 
-SIMULATOR_JOBS: Final = (
-    CompilationJob(compile_world, 50),
-    CompilationJob(compile_pole, 30),
-    CompilationJob(compile_radio, 8),
+# On two cores, the world runs beside fusion, and the last two beside the node's last job.
+SCENARIO_JOBS: Final = (
+    CompilationJob(compile_world, 45),
+    *NODE_JOBS,
+    CompilationJob(compile_pole, 25),
+    CompilationJob(compile_radio, 5),
 )

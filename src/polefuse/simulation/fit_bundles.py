@@ -1,4 +1,9 @@
-"""Rebuild the shipped bundles: `python -m polefuse.simulation.fit_bundles`."""
+"""Rebuild the shipped bundles: `python -m polefuse.simulation.fit_bundles`.
+
+`compact` and `dense` are each fitted on 24 simulated sites of both worlds, with randomized sensor
+noise, clutter, weather and geometry. The command rebuilds the codecs and heads in about two
+minutes; `--labels FILE` also saves the tokens as an example label file.
+"""
 
 from pathlib import Path
 from typing import Annotated, Final

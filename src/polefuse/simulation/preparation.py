@@ -9,8 +9,8 @@ from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.planner.sector_planner import POLICY_NAMES
 from polefuse.precompilation import load_kernels
-from polefuse.server.runtime.compilation import NODE_JOBS, warm_up_node
-from polefuse.simulation.compilation import SIMULATOR_JOBS, compile_batched_poles, compile_radio
+from polefuse.server.runtime.compilation import warm_up_node
+from polefuse.simulation.compilation import SCENARIO_JOBS, compile_batched_poles, compile_radio
 from polefuse.simulation.nonlinear_encoder import NonlinearEncoder
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.radio.delay_trace import load_delay_trace
@@ -49,7 +49,7 @@ def prepare_scenario(scenario: Scenario, progress: ProgressDisplay) -> ModelBund
     progress.show_stage("Loading kernels")
     load_kernels(
         lambda: _warm_up_scenario(scenario, bundle),
-        (*NODE_JOBS, *SIMULATOR_JOBS),
+        SCENARIO_JOBS,
         lambda fraction: progress.show_stage("Compiling kernels, only this once", fraction),
     )
     return bundle

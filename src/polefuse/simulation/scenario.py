@@ -4,7 +4,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
-from polefuse.config.site import Routing
+from polefuse.config.shards import MAX_SECTORS_PER_SHARD
+from polefuse.config.site import DEFAULT_RANGE_M, RangeM, Routing
 from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND, REPLICA_COUNT, SECOND_NS
 
 POLES_PER_INTERSECTION = 4
@@ -38,11 +39,14 @@ class SiteSettings(_Table, frozen=True):
     block_length_m: Annotated[float, Meta(ge=60, le=10_000)] = 100
     pole_offset_m: Annotated[float, Meta(ge=1, le=30)] = 11
     budget_mbit_s: BitRate = 20
+    range_m: RangeM = DEFAULT_RANGE_M
 
 
 class ClusterSettings(_Table, frozen=True):
     nodes: Annotated[int, Meta(ge=REPLICA_COUNT, le=MAX_NODE_COUNT)] = 3
     workers_per_node: Annotated[int, Meta(ge=1, le=64)] = 2
+    # None: as many as `polefuse init` would choose.
+    sectors_per_shard: Annotated[int, Meta(ge=1, le=MAX_SECTORS_PER_SHARD)] | None = None
     routing: Routing = "pair"
     zones: Literal[1, 3] = 1
     zone_round_trip_ms: DelayMilliseconds | ZonePairDelays = 0  # added between different zones
@@ -88,6 +92,8 @@ class SensorSettings(_Table, frozen=True):
     frame_rate_hz: Annotated[float, Meta(ge=0.1, le=1_000)] | None = None
     camera_field_deg: Annotated[float, Meta(gt=0, le=360)] | None = None
     merge_modalities: bool | None = None
+    advance_radar: bool | None = None
+    advance_camera: bool | None = None
     recording: Annotated[str, Meta(min_length=1)] | None = None  # an absolute path after loading
 
 
@@ -105,7 +111,8 @@ class RadioSettings(_Table, frozen=True):
 
 class SubscriberSettings(_Table, frozen=True):
     stream: Literal["sse", "binary", "packed"] = "binary"  # the live stream under the real clock
-    connections: Literal["per_intersection", "per_sector"] = "per_intersection"
+    # "per_sector" is what polefuse.client does: a process has one stream per shard and replica.
+    connections: Literal["per_intersection", "per_sector"] = "per_sector"
     replicas: Literal["pair", "all"] = "pair"  # "pair" follows the client's policy
 
 

@@ -1,4 +1,4 @@
-"""What every simulated component of one sector needs to know about the run."""
+"""What every simulated component of one radio sector needs to know about the run."""
 
 import time
 from dataclasses import dataclass
@@ -25,10 +25,11 @@ _BOOT_QUIET_NS = 3_100 * MILLISECOND_NS
 class SectorContext:
     scenario: Scenario
     history: SiteHistory
-    sector: Sector  # from history.complete
-    layout: SectorLayout
+    sector: Sector  # a radio sector of history.complete
+    shard: Sector  # that contains it
+    layout: SectorLayout  # of sector
     bundle: ModelBundle
-    pole_keys: dict[int, bytes]  # by pole ID
+    shard_pole_keys: dict[int, bytes]  # by pole ID
     warm_up_frame: int  # the first frame of the warm-up
     is_recorded: bool  # false: the run has no recorded frames and no end
     clock_offset_ns: int = 0  # the replica group's clock minus this machine's
@@ -58,6 +59,15 @@ class SectorContext:
         if not self.is_recorded:
             return NEVER_NS
         return self.recorded_frames.stop * FRAME_PERIOD_NS + DRAIN_NS
+
+    @cached_property
+    def pole_keys(self) -> dict[int, bytes]:
+        return {pole.id: self.shard_pole_keys[pole.id] for pole in self.sector.poles}
+
+    @cached_property
+    def first_pole_row(self) -> int:
+        """The row of its first pole in the shard. Scenarios add poles only after the last."""
+        return self.shard.poles.index(self.sector.poles[0])
 
     @cached_property
     def rollouts(self) -> list[tuple[int, ModelBundle]]:
@@ -90,17 +100,19 @@ def build_contexts(
     *,
     is_recorded: bool = True,
 ) -> list[SectorContext]:
-    """Return the context of each sector."""
+    """Return the context of each radio sector."""
     return [
         SectorContext(
             scenario,
             history,
             sector,
-            build_layout(sector),
+            shard,
+            build_layout(history.complete.resolve_ranges(sector)),
             bundle,
-            {pole.id: pole_keys[pole.id] for pole in sector.poles},
+            {pole.id: pole_keys[pole.id] for pole in shard.poles},
             warm_up_frame,
             is_recorded,
         )
-        for sector in history.complete.sectors
+        for shard in history.complete.sectors
+        for sector in shard.radio_sectors
     ]

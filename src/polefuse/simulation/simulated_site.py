@@ -4,7 +4,8 @@ import itertools
 from collections.abc import Sequence
 from datetime import datetime
 
-from polefuse.config.site import DEFAULT_PORT, Node, Sector, ZoneLink
+from polefuse.config.shards import group_sectors
+from polefuse.config.site import DEFAULT_PORT, DEFAULT_RANGE_M, Node, Sector, ZoneLink
 from polefuse.config.site_builder import build_sectors, build_site
 from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.site_history import SiteHistory, list_spare_nodes, plan_site_history
@@ -21,7 +22,7 @@ def count_node_ports(scenario: Scenario) -> int:
 def build_simulated_sectors(scenario: Scenario) -> list[Sector]:
     """Return the sectors of scenario, without replicas."""
     layouts = [build_sector_layout(scenario, sector) for sector in range(scenario.sector_count)]
-    return build_sectors(layouts, scenario.site.budget_mbit_s)
+    return build_sectors(layouts, scenario.site.budget_mbit_s, scenario.site.range_m)
 
 
 def build_simulated_site(
@@ -48,13 +49,16 @@ def build_simulated_site(
     site = build_site(
         "Simulation",
         nodes,
-        build_simulated_sectors(scenario),
+        group_sectors(
+            build_simulated_sectors(scenario), nodes, scenario.cluster.sectors_per_shard, zone_links
+        ),
         retention_days=_RETENTION_DAYS,
         bundle=scenario.model.bundle,
         policy=scenario.planner.policy,
         routing=scenario.cluster.routing,
         created_at=created_at,
         zone_links=zone_links,
+        range_m=scenario.site.range_m if scenario.site.range_m > DEFAULT_RANGE_M else None,
     )
     return plan_site_history(scenario, site)
 

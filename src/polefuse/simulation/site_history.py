@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from polefuse.codec.bundle import load_bundle
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config import site_edits
-from polefuse.config.site import Sector, Site
+from polefuse.config.site import Sector, Site, merge_sectors
 from polefuse.errors import InputError
 from polefuse.simulation.scenario import (
     AddIntersections,
@@ -36,8 +36,11 @@ class SiteHistory(NamedTuple):
 
 
 def find_sector(site: Site, sector: int) -> Sector | None:
-    """Return the sector of a simulated site, or None if it has not been added yet."""
-    return site.sectors[sector] if sector < len(site.sectors) else None
+    """Return the radio sector of a simulated site, or None if it has not been added yet."""
+    for shard in site.sectors:
+        if shard.id == sector or any(item.id == sector for item in shard.joined_sectors or ()):
+            return next(item for item in shard.radio_sectors if item.id == sector)
+    return None
 
 
 def list_spare_nodes(scenario: Scenario) -> set[int]:
@@ -81,9 +84,9 @@ def _apply_event(site: Site, complete: Site, event: SiteEvent) -> Site:
                 replace(item, budget_mbit_s=event.budget_mbit_s)
                 if event.sector in (None, item.id)
                 else item
-                for item in site.sectors
+                for item in site.radio_sectors
             ]
-            site = site_edits.set_sectors(site, sectors)
+            site = site_edits.set_sectors(site, merge_sectors(sectors))
         case SetBundle():
             bundle, initial = load_bundle(event.bundle), load_bundle(site.bundle)
             if bundle.token_width != initial.token_width:
@@ -91,7 +94,8 @@ def _apply_event(site: Site, complete: Site, event: SiteEvent) -> Site:
                     f"bundle has token_width {bundle.token_width}, but model.bundle has "
                     f"{initial.token_width}"
                 )
-            sectors = [sector for sector in site.sectors if event.sector in (None, sector.id)]
+            ids = {item.shard_id for item in site.radio_sectors if event.sector in (None, item.id)}
+            sectors = [sector for sector in site.sectors if sector.id in ids]
             site = site_edits.set_bundle(site, sectors, bundle.hash, initial.hash)
         case AddIntersections():
             count = sum(len(sector.intersections) for sector in site.sectors) + event.count
@@ -102,7 +106,7 @@ def _apply_event(site: Site, complete: Site, event: SiteEvent) -> Site:
 def _resize_site(site: Site, complete: Site, intersection_count: int) -> Site:
     """Return site with the first intersection_count intersections of complete."""
     sectors = []
-    for sector in complete.sectors:
+    for sector in complete.radio_sectors:
         if kept := tuple(item for item in sector.intersections if item.id < intersection_count):
             sectors.append(replace(find_sector(site, sector.id) or sector, intersections=kept))
-    return replace(site, sectors=tuple(sectors))
+    return replace(site, sectors=merge_sectors(sectors))

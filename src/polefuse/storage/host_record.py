@@ -68,11 +68,14 @@ class _DelayedWriter:
             self.executor.submit(self._write_after_delay)
 
     def _write_after_delay(self) -> None:
-        time.sleep(_WRITE_DELAY_S)
-        self._is_scheduled = False
-        for file in list(self._files):
-            del self._files[file]
-            file.write_file()
+        """Repeat while records change, which spares the votes' thread a task and a wake-up."""
+        is_repeated = True
+        while is_repeated:
+            time.sleep(_WRITE_DELAY_S)
+            is_repeated = self._is_scheduled = bool(self._files)
+            for file in list(self._files):
+                del self._files[file]
+                file.write_file()
 
 
 @functools.cache

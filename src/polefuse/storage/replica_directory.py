@@ -83,9 +83,13 @@ def read_location(file_system: FileSystem, *names: str) -> ReplicaLocation | Non
 
 
 def read_history_id(file_system: FileSystem, *names: str) -> int:
-    """Return the history in the first intact header of names; without one, that of format 1."""
-    header = _read_header(file_system, names)
-    return header[-1] if header else 0
+    """Return the history that an intact header of names states; without one, that of format 1.
+
+    A file that was written before the bootstrap has NO_HISTORY, which another file overrules.
+    """
+    headers = (_read_header(file_system, (name,)) for name in names)
+    history_ids = [header[-1] for header in headers if header]
+    return next((item for item in history_ids if item != NO_HISTORY), max(history_ids, default=0))
 
 
 class _Block(NamedTuple):

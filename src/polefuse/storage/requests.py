@@ -39,14 +39,13 @@ class AcceptRecord(_Record, frozen=True, tag=2):
     ballot: Ballot
     span: Span
     witnessed_ballots: tuple[Ballot, ...] | None = None  # None in storage format 1
-    # The proposer had accepted one of them as a witness too, so no other outcome can be decided.
+    # Another witness had accepted one of them too, or a quorum had, so span has no other outcome.
     is_proven: bool = False
 
     @property
     def has_proven_result(self) -> bool:
         """Whether the outcome may be stored without a round. It would omit a new epoch."""
-        value = self.span.value
-        return self.is_proven and value.author is not None and value.next_epoch is None
+        return self.is_proven and self.span.is_deliverable and self.span.value.next_epoch is None
 
     def list_witnessed_ballots(self) -> tuple[Ballot, ...]:
         """Return the ballots at which a process that had seen all its votes on span accepted it."""

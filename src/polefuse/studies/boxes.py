@@ -16,6 +16,10 @@ _SMOOTHING_FRAMES: Final = 6
 _LAGS: Final = np.arange(-_SMOOTHING_FRAMES, _SMOOTHING_FRAMES + 1)
 _WEIGHTS: Final = np.exp(-((_LAGS / _SMOOTHING_SIGMA_FRAMES) ** 2) / 2)
 _ENCROACHMENT_FRAMES: Final = 50  # SSAM's default limit of 5 s
+# A well seen pedestrian's sigma_m is below the first value. The excess counts with the factor.
+_USUAL_SIGMA_M, _MARGIN_FACTOR, _MAX_MARGIN_M = 0.5, 4.0, 3.5
+# A manoeuvre is measured over this many frames, which start this near to the conflict's frame.
+_MANOEUVRE_FRAMES, _MANOEUVRE_LEAD_FRAMES, _MANOEUVRE_LAG_FRAMES = 5, 8, 10
 _PARALLEL_COSINE: Final = math.cos(math.radians(30))
 
 
@@ -66,6 +70,40 @@ def smooth_box(samples: Rows, user: Any, frame: int) -> Box:
         # Filtered velocities lag behind a manoeuvre, and the slope of the positions is noisy.
         vx, vy = (vx + slope_x / moment) / 2, (vy + slope_y / moment) / 2
     return _build_box(samples[get_index(user, frame)], user, x_m / total, y_m / total, vx, vy)
+
+
+@internal_kernel
+def get_margin(samples: Rows, user: Any, frame: int) -> float:
+    """Return how far, in metres, a poorly seen pedestrian may stray from their predicted box."""
+    excess_m = max(samples[get_index(user, frame)]["sigma_m"] - _USUAL_SIGMA_M, 0.0)
+    is_pedestrian = user["class_index"] == PEDESTRIAN
+    return float(min(_MARGIN_FACTOR * excess_m, _MAX_MARGIN_M) * is_pedestrian)
+
+
+@internal_kernel
+def measure_manoeuvre(samples: Rows, user: Any, frame: int) -> tuple[float, float]:
+    """Return the highest deceleration and lateral acceleration of user around frame, in m/s²."""
+    braking_m_s = swerve_m_s = 0.0
+    stop = min(frame + _MANOEUVRE_LAG_FRAMES, get_stop_frame(user) - _MANOEUVRE_FRAMES)
+    for start in range(max(frame - _MANOEUVRE_LEAD_FRAMES, user["first_frame"]), stop, 2):
+        a, b = (
+            smooth_box(samples, user, start),
+            smooth_box(samples, user, start + _MANOEUVRE_FRAMES),
+        )
+        braking_m_s = max(braking_m_s, get_speed(a) - get_speed(b))
+        cross_product = abs(a.vx_m_s * b.vy_m_s - a.vy_m_s * b.vx_m_s)
+        swerve_m_s = max(swerve_m_s, cross_product / (get_speed(a) + 0.5))
+    duration_s = _MANOEUVRE_FRAMES * FRAME_PERIOD_S
+    return braking_m_s / duration_s, swerve_m_s / duration_s
+
+
+@internal_kernel
+def measure_relative_velocity(samples: Rows, first: Any, second: Any, frame: int) -> complex:
+    """Return it in m/s, at the frame nearest to frame in which both exist."""
+    frame = min(frame, get_stop_frame(first) - 1, get_stop_frame(second) - 1)
+    frame = max(frame, first["first_frame"], second["first_frame"])
+    a, b = smooth_box(samples, first, frame), smooth_box(samples, second, frame)
+    return complex(a.vx_m_s - b.vx_m_s, a.vy_m_s - b.vy_m_s)
 
 
 @internal_kernel

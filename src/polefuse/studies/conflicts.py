@@ -14,23 +14,27 @@ from polefuse.studies.episodes import LiveHazards, find_episodes
 from polefuse.studies.trajectories import Trajectories
 
 # a is the faster motor vehicle. frame has the least time to collision, and x_m and y_m are those of
-# the smaller road user then. post_encroachment_time_s is NaN if the two paths do not overlap.
+# the smaller road user then. post_encroachment_time_s is NaN if the two paths do not overlap,
+# and below LISTED_PROBABILITY.
 CONFLICT: Final = np.dtype(
     [(name, "i8") for name in ("a", "b", "frame", "kind")]
     + [(name, "f8") for name in ("min_time_to_collision_s", "post_encroachment_time_s")]
     + [(name, "f8") for name in ("max_speed_m_s", "relative_speed_m_s", "delta_v_m_s")]
-    + [(name, "f8") for name in ("severity", "x_m", "y_m")]
+    + [(name, "f8") for name in ("severity", "x_m", "y_m", "probability")]
 )
 # The log odds that an episode is a conflict, from `python -m benchmarks.study_accuracy --fit`.
-_FEATURE_WEIGHTS: Final = np.array([0.1, 1.71, 1.51, -1.6, 0.85, 0.39, 2.06, 0.47, 2.23, -0.57])
-_BIAS: Final = -12.76
-MIN_PROBABILITY: Final = 0.52
+_FEATURE_WEIGHTS: Final = np.array(
+    [0.0, 1.6, 1.97, -1.54, 0.21, 0.38, 1.86, 1.71, 2.8, -0.37, 0.2, 0.52, 0.2, -0.05]
+)
+_BIAS: Final = -12.67
+# Conflicts are listed from the first probability, and add to expected counts from the second.
+LISTED_PROBABILITY, _MIN_PROBABILITY = 0.5, 0.05
 _MASSES_KG: Final = np.array([1500.0, 9000.0, 14000.0, 90.0, 75.0])  # by class index
 _SEVERITY_TIME_S: Final = 1.0
 
 
 @kernel
-def _describe_episodes(trajectories: Trajectories, episodes: Rows) -> Rows:
+def _describe_episodes(trajectories: Trajectories, episodes: Rows, probabilities: Rows) -> Rows:
     users, samples = trajectories.road_users, trajectories.samples
     conflicts = np.empty(len(episodes), CONFLICT)
     for index, episode in enumerate(episodes):
@@ -44,7 +48,12 @@ def _describe_episodes(trajectories: Trajectories, episodes: Rows) -> Rows:
         a, b = smooth_box(samples, first, frame), smooth_box(samples, second, frame)
         conflict["frame"], conflict["kind"] = frame, classify_conflict(a, b, second["class_index"])
         conflict["min_time_to_collision_s"] = time_s = episode["min_time_to_collision_s"]
-        conflict["post_encroachment_time_s"] = measure_encroachment(samples, first, second, frame)
+        conflict["probability"] = probabilities[index]
+        conflict["post_encroachment_time_s"] = (
+            measure_encroachment(samples, first, second, frame)
+            if probabilities[index] >= LISTED_PROBABILITY
+            else math.nan
+        )
         conflict["max_speed_m_s"] = episode["max_speed_m_s"]
         conflict["relative_speed_m_s"] = math.hypot(a.vx_m_s - b.vx_m_s, a.vy_m_s - b.vy_m_s)
         masses_kg = _MASSES_KG[first["class_index"]], _MASSES_KG[second["class_index"]]
@@ -62,9 +71,9 @@ def list_episodes(batch: OutcomeBatch, trajectories: Trajectories, frames: range
 
 
 def find_conflicts(batch: OutcomeBatch, trajectories: Trajectories, frames: range) -> Rows:
-    """Return the near misses in frames, as rows of CONFLICT. trajectories are those of batch."""
+    """Return the possible near misses in frames, as CONFLICT. trajectories are those of batch."""
     episodes = list_episodes(batch, trajectories, frames)
     log_odds = episodes["features"] @ _FEATURE_WEIGHTS + _BIAS
-    return _describe_episodes(
-        trajectories, episodes[log_odds > math.log(MIN_PROBABILITY / (1 - MIN_PROBABILITY))]
-    )
+    probabilities = (1 / (1 + np.exp(-log_odds))).round(2)
+    is_kept = probabilities >= _MIN_PROBABILITY
+    return _describe_episodes(trajectories, episodes[is_kept], probabilities[is_kept])

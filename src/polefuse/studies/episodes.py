@@ -16,8 +16,11 @@ from polefuse.results.row_types import Rows
 from polefuse.studies.boxes import (
     get_box,
     get_index,
+    get_margin,
     get_speed,
     get_stop_frame,
+    measure_manoeuvre,
+    measure_relative_velocity,
     measure_separation,
     smooth_box,
 )
@@ -33,7 +36,11 @@ FEATURE_NAMES: Final = (
     "log_track_frames",  # of the shorter trajectory
     "has_pedestrian",
     "contact_m",  # separation_m, up to _POSITION_ERROR_M
-    "has_long_vehicle",  # whose box errs most
+    "margin_m",  # of a poorly seen pedestrian, by which the gaps are scaled down
+    "margin_deceleration",  # margin_m times the vehicle's; its reaction shows what the poles missed
+    "lateral_acceleration_m_s2",  # of the faster vehicle
+    "evasion_m_s",  # the change of the relative velocity, without a pedestrian
+    "pedestrian_evasion_m_s",  # the same with one
 )
 # frame has the least time to collision.
 EPISODE: Final = np.dtype(
@@ -45,10 +52,9 @@ _MIN_VEHICLE_SPEED_M_S: Final = 2.0
 # The scale of the error in a predicted gap, and the gap from which a collision is ruled out.
 _GAP_ERROR_M, _MAX_GAP_M = 0.15, 0.5
 _MAX_UNSMOOTHED_GAP_M: Final = 0.7
-_MAX_CLOSING_M_PER_FRAME: Final = 4.0
 _SCAN_STEP_FRAMES: Final = 3
-_MIN_SMOOTHED_FRAMES: Final = 0.5
-_LONG_VEHICLE_M: Final = 7.0
+_MIN_SMOOTHED_FRAMES: Final = 0.1
+_EVASION_LEAD_FRAMES, _EVASION_LAG_FRAMES = 3, 15
 _SUSTAINED_FRAMES: Final = 5
 # The least time to collision is that of the frames with this share of the highest weight.
 _MIN_WEIGHT_SHARE: Final = 0.7
@@ -95,41 +101,71 @@ def _get_vehicle_speed(first: Any, second: Any, a: Box, b: Box) -> float:
 
 
 @internal_kernel
-def _measure_clearance(a: Box, b: Box) -> float:
-    """Return a quick lower bound on compute_gap."""
-    x_m, y_m, vx, vy = b.x_m - a.x_m, b.y_m - a.y_m, b.vx_m_s - a.vx_m_s, b.vy_m_s - a.vy_m_s
-    time_s = min(max(-(x_m * vx + y_m * vy) / (vx * vx + vy * vy + 1e-9), 0.0), HAZARD_HORIZON_S)
-    extent_m = a.half_length_m + a.half_width_m + b.half_length_m + b.half_width_m
-    return float(math.sqrt((x_m + time_s * vx) ** 2 + (y_m + time_s * vy) ** 2) - extent_m)
+def _sum_margins(samples: Rows, first: Any, second: Any, frame: int) -> float:
+    return get_margin(samples, first, frame) + get_margin(samples, second, frame)
 
 
 @internal_kernel
 def _is_on_course(samples: Rows, first: Any, second: Any, frame: int) -> bool:
     a, b = smooth_box(samples, first, frame), smooth_box(samples, second, frame)
     is_fast = _get_vehicle_speed(first, second, a, b) > _MIN_VEHICLE_SPEED_M_S
-    return bool(is_fast and compute_gap(a, b) < _MAX_GAP_M)
+    max_gap_m = _MAX_GAP_M + _sum_margins(samples, first, second, frame)
+    return bool(is_fast and compute_gap(a, b) < max_gap_m)
 
 
 @internal_kernel
-def _find_episode_start(samples: Rows, first: Any, second: Any, start: int, stop: int) -> int:
-    """Return the first frame from start on in which the pair is on course, or else stop."""
-    frame = start
-    while True:
-        frame += -frame % _SCAN_STEP_FRAMES  # the same frames, wherever the period starts
-        if frame >= stop:
-            return stop
-        a, b = get_box(samples, first, frame), get_box(samples, second, frame)
-        clearance_m = _measure_clearance(a, b)
-        if (
-            clearance_m < 0
-            and _get_vehicle_speed(first, second, a, b) > 0.75 * _MIN_VEHICLE_SPEED_M_S
-            and compute_gap(a, b) < _MAX_UNSMOOTHED_GAP_M
-            and _is_on_course(samples, first, second, frame)
-        ):
-            while frame > start and _is_on_course(samples, first, second, frame - 1):
-                frame -= 1
-            return frame
-        frame += 1 + int(max(clearance_m, 0.0) / _MAX_CLOSING_M_PER_FRAME)
+def _measure_clearances(
+    motions: NDArray[np.float32], first: int, count: int, clearances: NDArray[np.float32]
+) -> None:
+    """Fill clearances with a number that is negative unless compute_gap to first is positive."""
+    xs, ys, vxs, vys, extents = motions[0], motions[1], motions[2], motions[3], motions[4]
+    x0, y0, vx0, vy0, extent0 = xs[first], ys[first], vxs[first], vys[first], extents[first]
+    for index in range(count):
+        x, y, vx, vy = xs[index] - x0, ys[index] - y0, vxs[index] - vx0, vys[index] - vy0
+        time_s = -(x * vx + y * vy) / (vx * vx + vy * vy + np.float32(1e-9))
+        time_s = min(max(time_s, np.float32(0)), np.float32(HAZARD_HORIZON_S))
+        x, y, extent = x + time_s * vx, y + time_s * vy, extents[index] + extent0
+        clearances[index] = x * x + y * y - extent * extent
+
+
+@kernel
+def _list_candidates(
+    users: Rows, samples: Rows, start: int, stop: int
+) -> list[tuple[int, int, int]]:
+    """Return two indices of users and a frame wherever their published boxes are on course.
+
+    users are of one intersection. Only every _SCAN_STEP_FRAMES-th frame is examined, the same ones
+    wherever start is.
+    """
+    candidates = []
+    active, is_fast = np.empty(len(users), np.int64), np.empty(len(users), np.bool_)
+    motions = np.empty((5, len(users)), np.float32)  # the position, the velocity and the extent
+    clearances = np.empty(len(users), np.float32)
+    for frame in range(start + -start % _SCAN_STEP_FRAMES, stop, _SCAN_STEP_FRAMES):
+        count = 0
+        for index, user in enumerate(users):
+            if user["first_frame"] <= frame < get_stop_frame(user):
+                box = get_box(samples, user, frame)
+                motions[0, count], motions[1, count] = box.x_m, box.y_m
+                motions[2, count], motions[3, count] = box.vx_m_s, box.vy_m_s
+                motions[4, count] = box.half_length_m + box.half_width_m
+                motions[4, count] += get_margin(samples, user, frame)
+                is_moving = get_speed(box) > 0.75 * _MIN_VEHICLE_SPEED_M_S
+                active[count], is_fast[count] = index, is_moving and user["class_index"] <= BUS
+                count += 1
+        for first in range(count):
+            if not is_fast[first]:
+                continue
+            _measure_clearances(motions, first, count, clearances)
+            for second in range(count):
+                if clearances[second] < 0 and (second > first or not is_fast[second]):
+                    a, b = active[min(first, second)], active[max(first, second)]
+                    boxes = get_box(samples, users[a], frame), get_box(samples, users[b], frame)
+                    margin_m = _sum_margins(samples, users[a], users[b], frame)
+                    if compute_gap(*boxes) < _MAX_UNSMOOTHED_GAP_M + margin_m:
+                        candidates.append((a, b, frame))
+    candidates.sort()
+    return candidates
 
 
 @internal_kernel
@@ -181,6 +217,7 @@ def _judge_episode(
         p, q = samples[get_index(first, frame)], samples[get_index(second, frame)]
         item = series[frame - start]
         item["gap_m"], item["time_s"] = compute_gap(a, b), estimate_time_to_collision(a, b)
+        item["gap_m"] *= _MAX_GAP_M / (_MAX_GAP_M + _sum_margins(samples, first, second, frame))
         item["live_score"], item["weight"] = _get_live_score(live, frame, p["id"], q["id"]), 0.0
         item["separation_m"] = measure_separation(a, b)
         separation_m = min(separation_m, item["separation_m"])
@@ -205,7 +242,20 @@ def _judge_episode(
     features[6] = math.log(min(first["frame_count"], second["frame_count"], 50))
     features[7] = max(first["class_index"], second["class_index"]) == PEDESTRIAN
     features[8] = min(features[4], _POSITION_ERROR_M)
-    features[9] = max(first["length_m"], second["length_m"]) > _LONG_VEHICLE_M
+    is_first_faster = _get_vehicle_speed(first, first, a, a) > _get_vehicle_speed(
+        second, second, b, b
+    )
+    frame = episode["frame"]
+    deceleration_m_s2, features[11] = measure_manoeuvre(
+        samples, first if is_first_faster else second, frame
+    )
+    features[9] = _sum_margins(samples, first, second, frame)
+    features[10] = features[9] * deceleration_m_s2
+    evasion_m_s = abs(
+        measure_relative_velocity(samples, first, second, frame + _EVASION_LAG_FRAMES)
+        - measure_relative_velocity(samples, first, second, frame - _EVASION_LEAD_FRAMES)
+    )
+    features[12], features[13] = evasion_m_s * (1 - features[7]), evasion_m_s * features[7]
 
 
 @kernel
@@ -216,34 +266,35 @@ def find_episodes(
     users, samples = trajectories.road_users, trajectories.samples
     episodes, count = np.empty(64, EPISODE), 0
     series = np.empty(_LEAD_FRAMES + _JUDGED_FRAMES, _SERIES)
-    for first_index, first in enumerate(users):
-        for second_index in range(first_index + 1, len(users)):
-            second = users[second_index]
-            if second["intersection"] != first["intersection"]:
-                break
-            if min(first["class_index"], second["class_index"]) > BUS:
-                continue
+    scan_start, scan_stop, offset = first_frame - _MARGIN_FRAMES, stop_frame + _MARGIN_FRAMES, 0
+    for end in range(1, len(users) + 1):
+        if end < len(users) and users[end]["intersection"] == users[offset]["intersection"]:
+            continue
+        pair, frame = (-1, -1), 0  # frame is the first that no episode of pair has examined
+        for a, b, start in _list_candidates(users[offset:end], samples, scan_start, scan_stop):
+            first, second = users[offset + a], users[offset + b]
             common_start = max(first["first_frame"], second["first_frame"])
             common_stop = min(get_stop_frame(first), get_stop_frame(second))
-            frame = max(common_start, first_frame - _MARGIN_FRAMES)
-            scan_stop = min(common_stop, stop_frame + _MARGIN_FRAMES)
-            while frame < scan_stop:
-                start = last = _find_episode_start(samples, first, second, frame, scan_stop)
-                if start == scan_stop:
-                    break
-                frame = start + 1
-                while frame < min(common_stop, last + _MAX_PAUSE_FRAMES + 1):
-                    last = frame if _is_on_course(samples, first, second, frame) else last
-                    frame += 1
-                episode = episodes[count]
-                frames = max(start - _LEAD_FRAMES, common_start), min(frame, start + _JUDGED_FRAMES)
-                _judge_episode(samples, live, first, second, frames, series, episode)
-                episode["a"], episode["b"] = first_index, second_index
-                if (
-                    episode["features"][0] > math.log(_MIN_SMOOTHED_FRAMES)
-                    and first_frame <= episode["frame"] < stop_frame
-                ):
-                    count += 1
-                if count == len(episodes):
-                    episodes = np.concatenate((episodes, episodes))
+            if (a, b) != pair:
+                pair, frame = (a, b), max(common_start, scan_start)
+            if start < frame or not _is_on_course(samples, first, second, start):
+                continue
+            while start > frame and _is_on_course(samples, first, second, start - 1):
+                start -= 1
+            last, frame = start, start + 1
+            while frame < min(common_stop, last + _MAX_PAUSE_FRAMES + 1):
+                last = frame if _is_on_course(samples, first, second, frame) else last
+                frame += 1
+            episode = episodes[count]
+            frames = max(start - _LEAD_FRAMES, common_start), min(frame, start + _JUDGED_FRAMES)
+            _judge_episode(samples, live, first, second, frames, series, episode)
+            episode["a"], episode["b"] = offset + a, offset + b
+            if (
+                episode["features"][0] > math.log(_MIN_SMOOTHED_FRAMES)
+                and first_frame <= episode["frame"] < stop_frame
+            ):
+                count += 1
+            if count == len(episodes):
+                episodes = np.concatenate((episodes, episodes))
+        offset = end
     return episodes[:count]

@@ -1,16 +1,25 @@
 """Names the leg and the movement of each passage, by the intersection's map if it has one."""
 
 import cmath
+import functools
 import math
-import statistics
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, Final, NamedTuple
 
 import numpy as np
 import shapely
-from numpy.typing import NDArray
 
-from polefuse.maps.geometry import Crosswalk, IntersectionMap
+from polefuse.maps.geometry import Approach, Crosswalk, IntersectionMap, name_side
+from polefuse.results.row_types import Rows
+from polefuse.studies.legs import (
+    Leg,
+    LegWeights,
+    count_directions,
+    find_legs,
+    match_legs,
+    measure_turn_deg,
+    name_turn,
+)
 from polefuse.studies.passages import (
     COUNTING_LINE,
     estimate_grid_angles,
@@ -22,8 +31,7 @@ from polefuse.studies.trajectories import Trajectories
 Maps = Mapping[int, IntersectionMap]  # by intersection ID
 NO_MAP: Final = IntersectionMap()
 _SIDE_NAMES: Final = ("east", "north", "west", "south")
-_MAX_THROUGH_RAD, _MIN_U_TURN_RAD = math.radians(45), math.radians(150)
-_MAX_APPROACH_SKEW_RAD, _LEG_SPREAD_RAD = math.radians(30), math.radians(20)
+_MAX_APPROACH_SKEW_DEG: Final = 30
 # Without a map, a crosswalk may lie anywhere from 4 to 20 m along each leg.
 _CROSSWALK_DISTANCE_M, _CROSSWALK_HALF_WIDTH_M = 12.0, 8.0
 _CROSSWALK_MARGIN_M: Final = 2.0
@@ -34,40 +42,56 @@ class Movement(NamedTuple):
     road_user: int
     leg: str
     name: str
+    # A vehicle's directions of travel, in compass degrees.
+    entry_heading_deg: int | None = None
+    exit_heading_deg: int | None = None
 
 
-def _name_side(bearing_rad: float) -> str:
-    return _SIDE_NAMES[round(bearing_rad / (math.pi / 2)) % len(_SIDE_NAMES)]
+def _convert_to_compass(angles_rad: Any) -> Any:
+    return (90 - np.degrees(angles_rad)) % 360
 
 
-def _measure_turn(first_rad: float, second_rad: float) -> float:
-    return math.remainder(second_rad - first_rad, math.tau)
+def _find_approach(plan: IntersectionMap, index: int, entry: Leg) -> Approach | None:
+    """index is that of the approach in which the vehicle has entered, or -1."""
+    if index >= 0:
+        return plan.approaches[index]
+    skews_deg = [
+        abs(measure_turn_deg(_convert_to_compass(item.heading_rad), entry.bearing_deg + 180))
+        for item in plan.approaches
+    ]
+    if min(skews_deg, default=math.inf) < _MAX_APPROACH_SKEW_DEG:
+        return plan.approaches[skews_deg.index(min(skews_deg))]
+    return None
 
 
-def _name_turn(passage: Any) -> str:
-    turn_rad = _measure_turn(passage["entry_rad"], passage["exit_rad"])
-    if abs(turn_rad) < _MAX_THROUGH_RAD:
-        return "through"
-    return "u_turn" if abs(turn_rad) > _MIN_U_TURN_RAD else "left" if turn_rad > 0 else "right"
+def _name_passages(
+    passages: Rows, plan: IntersectionMap, earlier_weights: LegWeights | None
+) -> Iterator[Movement]:
+    """Yield the movements of passages, which are all at one intersection."""
+    entries_deg, exits_deg = (
+        _convert_to_compass(passages[name]).round().astype(np.int64) % 360
+        for name in ("entry_rad", "exit_rad")
+    )
+    weights = count_directions(entries_deg, exits_deg)
+    legs = find_legs(
+        weights if earlier_weights is None else earlier_weights + weights,
+        (float(_convert_to_compass(item.heading_rad + math.pi)) for item in plan.approaches),
+    )
 
+    @functools.cache
+    def name_movement(approach_index: int, entry: Leg, exit_: Leg) -> tuple[str, str]:
+        if (approach := _find_approach(plan, approach_index, entry)) is None:
+            return name_side(math.radians(90 - entry.bearing_deg)), name_turn(legs, entry, exit_)
+        declared = {movement for lane in approach.lanes for movement in lane.movements}
+        return approach.name, name_turn(legs, entry, exit_, declared)
 
-def _find_leg_direction(entry_rad: float, entries_rad: NDArray[np.float64]) -> float:
-    """Return the median of entries_rad near entry_rad, so that a diagonal leg gets one name."""
-    offsets_rad = (entries_rad - entry_rad + math.pi) % math.tau - math.pi
-    return entry_rad + float(statistics.median(offsets_rad[abs(offsets_rad) < _LEG_SPREAD_RAD]))
-
-
-def _name_leg(passage: Any, plan: IntersectionMap, entries_rad: NDArray[np.float64]) -> str:
-    """entries_rad has the entry directions of all passages at the same intersection."""
-    if approaches := plan.approaches:
-        if (index := plan.find_approach_indices([passage["x_m"]], [passage["y_m"]])[0]) >= 0:
-            return approaches[int(index)].name
-        skews_rad = [
-            abs(_measure_turn(item.heading_rad, passage["entry_rad"])) for item in approaches
-        ]
-        if min(skews_rad) < _MAX_APPROACH_SKEW_RAD:
-            return approaches[skews_rad.index(min(skews_rad))].name
-    return _name_side(_find_leg_direction(passage["entry_rad"], entries_rad) + math.pi)
+    indices = plan.find_approach_indices(passages["x_m"], passages["y_m"])
+    entries, exits = match_legs(legs, entries_deg + 180), match_legs(legs, exits_deg)
+    rows = np.column_stack([passages["frame"], passages["road_user"], entries_deg, exits_deg])
+    for (frame, user, entry_deg, exit_deg), (leg, name) in zip(
+        rows.tolist(), map(name_movement, indices.tolist(), entries, exits), strict=True
+    ):
+        yield Movement(frame, user, leg, name, entry_deg, exit_deg)
 
 
 def _locate_middle(crosswalk: Crosswalk) -> tuple[float, float, float, float]:
@@ -96,8 +120,13 @@ def _list_crosswalks(trajectories: Trajectories, maps: Maps) -> tuple[list[str],
     return names, np.array(lines, COUNTING_LINE)
 
 
-def list_movements(trajectories: Trajectories, maps: Maps, frames: range) -> list[Movement]:
-    """Return the vehicles' passages and the pedestrians' crossings in frames, in frame order."""
+def list_movements(
+    trajectories: Trajectories, maps: Maps, history: Mapping[int, LegWeights], frames: range
+) -> list[Movement]:
+    """Return the vehicles' passages and the pedestrians' crossings in frames, in frame order.
+
+    history has the weights of the passages before frames, by intersection ID.
+    """
     names, lines = _list_crosswalks(trajectories, maps)
     movements = [
         Movement(frame, user, names[line], "crosswalk")
@@ -105,11 +134,9 @@ def list_movements(trajectories: Trajectories, maps: Maps, frames: range) -> lis
         if frame in frames
     ]
     passages = find_vehicle_passages(trajectories)
+    passages = passages[(passages["frame"] >= frames.start) & (passages["frame"] < frames.stop)]
     intersections = trajectories.road_users["intersection"][passages["road_user"]]
-    for passage, key in zip(passages, intersections.tolist(), strict=True):
-        if (frame := int(passage["frame"])) in frames:
-            leg = _name_leg(
-                passage, maps.get(key, NO_MAP), passages["entry_rad"][intersections == key]
-            )
-            movements.append(Movement(frame, int(passage["road_user"]), leg, _name_turn(passage)))
-    return sorted(movements)
+    for key in np.unique(intersections).tolist():
+        plan = maps.get(key, NO_MAP)
+        movements += _name_passages(passages[intersections == key], plan, history.get(key))
+    return sorted(movements, key=lambda item: item[:4])

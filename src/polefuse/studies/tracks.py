@@ -5,12 +5,13 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.results.batches import OutcomeBatch
 from polefuse.results.row_types import Rows
+from polefuse.simd.lanes import prefetch_record
 
 _HASH_MULTIPLIER: Final = np.uint64(0x9E3779B97F4A7C15)
-_ID_BITS: Final = 32
+_PREFETCH_RESULT_COUNT: Final = 3
 
 
 class Tracks(NamedTuple):
@@ -22,53 +23,76 @@ class Tracks(NamedTuple):
     objects: Rows  # [row], of OBJECT_ROW
 
 
+@internal_kernel
+def _find_slot(table: NDArray[np.int32], ids: NDArray[np.int64], key: int) -> int:
+    """Return the slot of key, or a free one. A slot holds 0, or 1 + an index of ids."""
+    slot = np.int64(np.uint64(key) * _HASH_MULTIPLIER >> np.uint64(32)) & len(table) - 1
+    while table[slot] and ids[table[slot] - 1] != key:
+        slot = (slot + 1) & len(table) - 1
+    return int(slot)
+
+
 @kernel
-def _label_rows(results: Rows, objects: Rows) -> tuple[NDArray[np.int32], NDArray[np.int64]]:
-    """Return a label for each of objects, and each label's intersection and ID as one key."""
-    labels, keys = np.empty(len(objects), np.int32), np.empty(len(objects), np.int64)
-    bit_count, key_count, row = 4, 0, 0
-    while 1 << bit_count < 2 * len(objects):
-        bit_count += 1
-    table = np.zeros(1 << bit_count, np.int32)  # open addressing; 0, or 1 + a label
-    for result in results:
-        for _ in range(result["object_count"]):
-            key = np.int64(result["intersection"]) << _ID_BITS | np.int64(objects[row]["id"])
-            slot = np.int64(np.uint64(key) * _HASH_MULTIPLIER >> np.uint64(64 - bit_count))
-            while table[slot] and keys[table[slot] - 1] != key:
-                slot = (slot + 1) & len(table) - 1
+def _label_rows(
+    objects: Rows, starts: NDArray[np.int64], results: NDArray[np.int64], labels: NDArray[np.int32]
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Fill labels for the objects of results, and return each label's ID and row count."""
+    ids, counts = np.empty(len(labels), np.int64), np.empty(len(labels), np.int64)
+    table, label_count, index = np.zeros(1024, np.int32), 0, 0
+    for position, result in enumerate(results):
+        ahead = results[min(position + _PREFETCH_RESULT_COUNT, len(results) - 1)]
+        for row in range(starts[ahead], starts[ahead + 1], 2):  # A cache line holds two.
+            prefetch_record(objects, row, 1)
+        while len(table) < 4 * (label_count + starts[result + 1] - starts[result]):
+            table = np.zeros(2 * len(table), np.int32)
+            for label in range(label_count):
+                table[_find_slot(table, ids, ids[label])] = label + 1
+        for row in range(starts[result], starts[result + 1]):
+            slot = _find_slot(table, ids, int(objects[row]["id"]))
             if not table[slot]:
-                keys[key_count], table[slot] = key, key_count + 1
-                key_count += 1
-            labels[row] = table[slot] - 1
-            row += 1
-    return labels, keys[:key_count]
+                ids[label_count], counts[label_count] = objects[row]["id"], 0
+                label_count += 1
+                table[slot] = label_count
+            labels[index] = table[slot] - 1
+            counts[labels[index]] += 1
+            index += 1
+    return ids[:label_count], counts[:label_count]
 
 
 @kernel
-def _sort_rows(
+def _copy_rows(
     frames: NDArray[np.int64],
-    results: Rows,
     objects: Rows,
+    starts: NDArray[np.int64],
+    results: NDArray[np.int64],
     labels: NDArray[np.int32],
     cursors: NDArray[np.int64],
-) -> tuple[NDArray[np.int64], Rows]:
-    """Return the frames and objects by track. cursors has the first row of each label."""
-    sorted_frames, sorted_objects, row = np.empty(len(objects), np.int64), np.empty_like(objects), 0
-    for index in range(len(results)):
-        for _ in range(results[index]["object_count"]):
-            target = cursors[labels[row]]
-            sorted_frames[target], sorted_objects[target] = frames[index], objects[row]
-            cursors[labels[row]] += 1
-            row += 1
-    return sorted_frames, sorted_objects
+    output: tuple[NDArray[np.int64], Rows],
+) -> None:
+    """Copy the frames and the objects of results to output. cursors has each label's first row."""
+    (sorted_frames, sorted_objects), index = output, 0
+    for result in results:
+        for row in range(starts[result], starts[result + 1]):
+            target = cursors[labels[index]]
+            sorted_frames[target], sorted_objects[target] = frames[result], objects[row]
+            cursors[labels[index]] += 1
+            index += 1
 
 
 def build_tracks(batch: OutcomeBatch) -> Tracks:
-    """Return all objects of batch as tracks."""
-    labels, keys = _label_rows(batch.results, batch.objects)
-    order = np.argsort(keys)
-    offsets = np.append(0, np.cumsum(np.bincount(labels, minlength=len(keys))[order]))
-    cursors = np.empty_like(keys)
-    cursors[order] = offsets[:-1]
-    rows = _sort_rows(batch.frames, batch.results, batch.objects, labels, cursors)
-    return Tracks(keys[order] >> _ID_BITS, offsets, *rows)
+    """Return all objects of batch as tracks. Each intersection's rows fit into the CPU's cache."""
+    objects, object_counts = batch.objects, batch.results["object_count"].astype(np.int64)
+    starts = np.append(0, np.cumsum(object_counts))
+    order = np.argsort(batch.results["intersection"], kind="stable")
+    keys, firsts = np.unique(batch.results["intersection"][order], return_index=True)
+    output = np.empty(len(objects), np.int64), np.empty_like(objects)
+    stops, stop = [np.zeros(1, np.int64)], 0
+    for results in np.split(order, firsts)[1:]:
+        labels = np.empty(object_counts[results].sum(), np.int32)
+        ids, counts = _label_rows(objects, starts, results, labels)
+        by_id, cursors = np.argsort(ids), np.empty_like(counts)
+        stops.append(stop + np.cumsum(counts[by_id]))
+        cursors[by_id], stop = stops[-1] - counts[by_id], stop + len(labels)
+        _copy_rows(batch.frames, objects, starts, results, labels, cursors, output)
+    intersections = keys.astype(np.int64).repeat(np.array(list(map(len, stops[1:])), np.int64))
+    return Tracks(intersections, np.concatenate(stops), *output)

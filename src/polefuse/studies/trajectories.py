@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.row_types import Rows
+from polefuse.results.tables import SIGMA_STEP_CM
 from polefuse.studies.tracks import Tracks
 
 # A road user has the samples start to start + frame_count, one per frame from first_frame on.
@@ -20,10 +21,11 @@ ROAD_USER: Final = np.dtype(
     ]
     + [("length_m", "f8"), ("width_m", "f8")]
 )
-# cosine and sine are those of the heading. score is 0 in an interpolated sample.
+# cosine and sine are those of the heading, and sigma_m is the root mean square of the position's
+# error. score is 0 in an interpolated sample.
 SAMPLE: Final = np.dtype(
     [(name, "f4") for name in ("x_m", "y_m", "vx_m_s", "vy_m_s", "cosine", "sine", "score")]
-    + [("id", "u4")]
+    + [("sigma_m", "f4"), ("id", "u4")]
 )
 # The rows of a track from its first object with _MIN_SCORE_PERMILLE to its last.
 _FRAGMENT: Final = np.dtype(
@@ -37,6 +39,8 @@ _COSINES, _SINES = np.cos(_HEADINGS_RAD), np.sin(_HEADINGS_RAD)
 _MAX_PEDESTRIAN_SIZE_M: Final = 0.8
 _MIN_SCORE_PERMILLE, _CONFIDENT_SCORE_PERMILLE = 250, 500
 _MIN_CONFIDENT_COUNT: Final = 3
+# A pedestrian may instead have this many objects with _MIN_SCORE_PERMILLE.
+_MIN_FAINT_COUNT: Final = 10
 _MAX_GAP_FRAMES: Final = 30
 _MAX_OVERLAP_FRAMES: Final = 10
 # The error that is allowed in the position at which a fragment continues another.
@@ -58,13 +62,14 @@ class Trajectories(NamedTuple):
 def _find_fragments(tracks: Tracks) -> Rows:
     fragments, count = np.zeros(len(tracks.intersections), _FRAGMENT), 0
     for track in range(len(fragments)):
-        first_row, last_row, confident_count = -1, -1, 0
+        first_row, last_row, confident_count, faint_count = -1, -1, 0, 0
         for row in range(tracks.offsets[track], tracks.offsets[track + 1]):
             score_permille = tracks.objects[row]["score_permille"]
             if score_permille >= _MIN_SCORE_PERMILLE:
                 first_row, last_row = row if first_row < 0 else first_row, row
+                faint_count += tracks.objects[row]["class_index"] == PEDESTRIAN
             confident_count += score_permille >= _CONFIDENT_SCORE_PERMILLE
-        if confident_count >= _MIN_CONFIDENT_COUNT:
+        if confident_count >= _MIN_CONFIDENT_COUNT or faint_count >= _MIN_FAINT_COUNT:
             fragment = fragments[count]
             fragment["intersection"], fragment["successor"] = tracks.intersections[track], -1
             fragment["first_row"], fragment["last_row"] = first_row, last_row
@@ -132,6 +137,7 @@ def _interpolate_samples(samples: Rows, start: int, stop: int) -> None:
         nearest = first if share < 0.5 else last
         sample["cosine"], sample["sine"] = nearest["cosine"], nearest["sine"]
         sample["score"], sample["id"] = 0, first["id"]
+        sample["sigma_m"] = max(first["sigma_m"], last["sigma_m"])
 
 
 @internal_kernel
@@ -154,6 +160,10 @@ def _fill_samples(
                 _SINES[heading],
                 item["id"],
             )
+            squared_steps = (
+                np.int64(item["sigma_x_steps"]) ** 2 + np.int64(item["sigma_y_steps"]) ** 2
+            )
+            sample["sigma_m"] = 0.01 * SIGMA_STEP_CM * math.sqrt(squared_steps)
             sample["score"] = weight = 0.001 * item["score_permille"]
             sums[item["class_index"], 0] += weight
             sums[item["class_index"], 1] += weight * (item["length_dm"] + item["extra_length_dm"])

@@ -1,6 +1,6 @@
 """Labelled tokens as a Parquet file.
 
-A null is a masked label. docs/operating/models.md lists the columns.
+A null is a masked label. docs/connect/encoders.md lists the columns.
 """
 
 from pathlib import Path

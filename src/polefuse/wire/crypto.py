@@ -76,6 +76,7 @@ class PoleKey:
         self.secret = secret
         self._previous_secrets = previous_secrets
         self._ciphers: dict[tuple[int, int, int], AESGCM] = {}
+        self._checked_boot: tuple[int | None, bool] = None, False  # the last of is_legacy_boot
 
     def get_boot_secret(self, boot_id: int) -> bytes:
         """Return the previous secret that has tagged boot_id, or else the current one."""
@@ -86,7 +87,10 @@ class PoleKey:
 
     def is_legacy_boot(self, boot_id: int) -> bool:
         """Return whether the agent of boot_id uses LEGACY_POLE_PROTOCOL_VERSION."""
-        return tag_boot_id(self.get_boot_secret(boot_id), boot_id) ^ boot_id == LEGACY_BOOT_FLAG
+        if (checked := self._checked_boot)[0] != boot_id:
+            difference = tag_boot_id(self.get_boot_secret(boot_id), boot_id) ^ boot_id
+            checked = self._checked_boot = boot_id, difference == LEGACY_BOOT_FLAG
+        return checked[1]
 
     def get_hello_cipher(self, boot_id: int) -> AESGCM:
         """Return the cipher of the hellos of boot_id."""

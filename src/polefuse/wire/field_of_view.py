@@ -9,6 +9,9 @@ import struct
 from collections.abc import Iterable
 from typing import Final, NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from polefuse.config.site import HELLO_WIRE_BYTES
 from polefuse.constants import IP_UDP_HEADER_BYTES
 from polefuse.wire.crypto import PoleKey
@@ -51,6 +54,15 @@ class Fragment(NamedTuple):
     position: int
     is_last: bool
     content: bytes
+
+
+def find_inner_points(polygon_m: Polygon, points_m: NDArray[np.complex128]) -> NDArray[np.bool_]:
+    """Return which of points_m lie inside polygon_m, by the even-odd rule."""
+    starts_m = np.subtract.outer(np.array(polygon_m) @ [1, 1j], points_m)
+    ends_m = np.roll(starts_m, 1, axis=0)
+    is_spanning = (starts_m.imag > 0) != (ends_m.imag > 0)
+    is_east = ((starts_m.conj() * ends_m).imag > 0) == (ends_m.imag > 0)
+    return np.asarray(np.logical_xor.reduce(is_spanning & is_east))
 
 
 def _encode_vertex(vertex_m: tuple[float, float]) -> bytes:

@@ -10,7 +10,6 @@ from tests.support.fusion.proposals import (
     watch_site,
 )
 from tests.support.fusion.shared_road_users import create_occluded_site, generate_street
-from tests.support.known_issues import mark_known_issue
 
 
 def reconcile_survey(site, end_s):
@@ -29,22 +28,13 @@ def reconcile_survey(site, end_s):
     return False
 
 
-@pytest.fixture(scope="module")
-def found_count():
-    sites = (kind(seed, 3j) for kind in (TwoLaneSite, BlindRadarSite) for seed in range(4))
-    return sum(reconcile_survey(site, 85) for site in sites)
-
-
-@pytest.mark.xdist_group("queued_street")
-def test_survey_that_is_one_lane_off_on_a_queued_street_is_found_or_unverified(found_count):
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("site_class", [TwoLaneSite, BlindRadarSite])
+def test_survey_that_is_one_lane_off_on_a_queued_street_is_unverified_and_then_found(
+    site_class, seed
+):
     """The queues of adjacent lanes leave a signal as alike as one lane does."""
-    assert found_count >= 4
-
-
-@pytest.mark.xdist_group("queued_street")
-@mark_known_issue("four of the eight are found, and the others stay unverified")
-def test_survey_that_is_one_lane_off_on_a_queued_street_is_mostly_found(found_count):
-    assert found_count >= 5
+    assert reconcile_survey(site_class(seed, 3j), 85)
 
 
 def test_survey_error_across_the_lanes_of_an_occluded_street_is_found_or_unverified():

@@ -33,7 +33,6 @@ from tests.support.fusion.proposals import (
     measure_displacements,
 )
 from tests.support.fusion.scenes import BUNDLE, score_frames, select_rows
-from tests.support.known_issues import mark_known_issue
 
 FAULTY_ROWS = [0, 5, 10, 15]  # one pole of each intersection
 IS_FAULTY = np.isin(np.arange(16), FAULTY_ROWS)
@@ -105,7 +104,6 @@ def test_wrong_survey_of_one_pole_in_four_is_excluded_and_proposed(angle_deg, of
     assert_matches_healthy_results(fuse_batches(accept_health(layout, health), batches)[1], 30)
 
 
-@mark_known_issue("the exclusion takes up to 7 s")
 def test_large_survey_error_spoils_no_result_after_3_s():
     layout, batches, _ = simulate_world()
     for error in ((5, (24, -18)), (-40, (-4, 4)), (90, (0, 0))):
@@ -290,13 +288,14 @@ def test_moved_poles_are_reported_at_a_small_budget(angle_deg, offset_m):
 
 
 def test_heading_error_of_all_poles_is_found_within_5_s_at_a_small_budget():
-    _, health, _ = replay_scenario(
-        duration_s=5,
-        site={"intersections": 16, "budget_mbit_s": 0.16},
-        sensors={"profile": "field"},
-        events=[{"kind": "degrade_poles", "mode": "misaligned", "fraction": 1, "at_s": 0}],
-    )
-    assert find_faulty_poles(health).mean() > 0.9
+    settings = {
+        "duration_s": 5,
+        "site": {"intersections": 16, "budget_mbit_s": 0.16},
+        "sensors": {"profile": "field"},
+        "events": [{"kind": "degrade_poles", "mode": "misaligned", "fraction": 1, "at_s": 0}],
+    }
+    healths = [replay_scenario(seed=seed, **settings)[1] for seed in range(21, 25)]
+    assert np.mean([find_faulty_poles(health) for health in healths]) > 0.9
 
 
 @pytest.mark.parametrize("rate_hz", [4, 7])

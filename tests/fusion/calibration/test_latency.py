@@ -11,6 +11,7 @@ from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
 from tests.support.fusion.delayed_views import create_actor, create_pedestrians, fuse_views
+from tests.support.fusion.proposals import find_faulty_poles
 from tests.support.fusion.scenes import Actor, Scene
 
 
@@ -65,6 +66,13 @@ def test_latency_is_found_from_pedestrians_alone_and_so_is_its_end(delay_s, spee
         np.testing.assert_allclose(health.latency_s, expected_s, atol=0.1)
         np.testing.assert_equal(health.is_stale, expected_s > 0)
         assert not health.is_misaligned.any()
+
+
+def test_latency_is_found_from_pedestrians_alone_within_30_s():
+    scene = Scene([])
+    for step in range(1, 301):
+        fuse_views(scene, [create_pedestrians(step, item, 0.7) for item in (0, 0.3, 0, 0)])
+    assert find_faulty_poles(scene.fusion.pole_health).tolist() == [False, True, False, False]
 
 
 @pytest.mark.parametrize("delay_ms", [300, 600, 1500])

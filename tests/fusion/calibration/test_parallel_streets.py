@@ -44,6 +44,8 @@ def test_adjacent_lanes_with_two_poles_each_keep_their_survey(seed):
 def test_late_pole_makes_no_pole_of_a_parallel_street_late(seed):
     site = create_parallel_site(seed, lag_s=0.3, starts_s=LATE_STARTS_S)
     assert_no_faults(site, 32)
+    assert_no_faults(site, 45, [0, 1, 3])
+    assert site.get_fusion().pole_health.is_stale[2]
     assert_no_faults(site, 49, [0, 1, 3])
     health = site.get_fusion().pole_health
     assert health.is_stale[2] and not health.is_misaligned.any()

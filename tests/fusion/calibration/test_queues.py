@@ -9,6 +9,7 @@ from tests.support.fusion.masked_detectors import MaskedSite
 from tests.support.fusion.proposals import (
     assert_no_faults,
     measure_applied_disagreement,
+    watch_site,
 )
 from tests.support.fusion.shared_road_users import StreetSite
 from tests.support.fusion.signal_traffic import STEP_S, RoadUser, _drive_lane
@@ -54,3 +55,9 @@ def test_adjacent_queues_with_independent_arrivals_keep_their_survey(seed):
 def test_opposite_approaches_of_masked_detectors_cause_no_proposal():
     """Two queues that start at one green match after a turn of 180 degrees."""
     assert_no_faults(MaskedSite(0), 20)
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_correct_pole_with_masked_detectors_is_not_inconsistent(seed):
+    """After about 40 s, the views of the other poles cover all lanes of pole 1."""
+    assert not any(item.is_inconsistent.any() for item in watch_site(MaskedSite(seed), 60))

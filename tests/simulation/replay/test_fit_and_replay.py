@@ -52,7 +52,9 @@ def replay_recording(directory, bundle, clock="virtual"):
     output_directory = directory.with_name("run")
     overrides = f"--set=sensors.recording={directory}", f"--set=model.bundle={bundle}"
     process = run_command("run", "--clock", clock, "--output", output_directory, *overrides)
-    assert process.returncode == 0, process.stdout + process.stderr
+    # Status 3 means that the generator lagged: in a short run, one stall of 50 ms suffices.
+    expected_statuses = (0, 3) if clock == "real" else (0,)
+    assert process.returncode in expected_statuses, process.stdout + process.stderr
     return json.loads((output_directory / "report.json").read_text())
 
 
@@ -106,6 +108,7 @@ def test_real_clock_replay_scores_like_the_virtual_one(tmp_path):
         replay_recording(directory, "detections", name) for name in ("real", "virtual")
     )
     assert real["baselines"] == virtual["baselines"]
+    assert not [item for item in real["violations"] if item["promise"] != "P1"]
     assert real["mean_ap"] == pytest.approx(virtual["mean_ap"], abs=10)
 
 

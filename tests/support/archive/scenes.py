@@ -10,7 +10,7 @@ import pyarrow.dataset as ds
 
 from polefuse.archive.layout import DAY_FRAMES, create_archive
 from polefuse.archive.store import Store
-from polefuse.archive.writer import SectorWriter
+from polefuse.archive.writer import ShardWriter
 from polefuse.config.topology import ReplicaUrl, SectorTopology
 from polefuse.constants import CLASS_NAMES
 from polefuse.results.row_types import ROW_DTYPES, OutcomeRows
@@ -108,11 +108,11 @@ class Scene:
 class Archive(NamedTuple):
     location: str
 
-    def open_writer(self, first_frame, sector=SECTOR, features=None, store=None, **options):
+    def open_writer(self, first_frame, sector=SECTOR, map_content=b"", store=None, **options):
         store = store or Store(self.location)
         create_archive(store, "Test", 1)
-        writer = SectorWriter(store, sector, **options)
-        writer.update_sector(sector, 1, features or {})
+        writer = ShardWriter(store, sector, **options)
+        writer.update_shard(sector, 1, map_content)
         writer.resume_archive(first_frame)
         return writer
 

@@ -7,6 +7,7 @@ import re
 import subprocess
 import threading
 import urllib.request
+from collections import Counter
 
 import msgspec
 from aiohttp import test_utils, web
@@ -36,6 +37,7 @@ class ScriptedSite:
         self.sector_count, self.urls = sector_count, []
         self.gaps = [[] for _ in range(3)]  # by replica: pairs of a reason and a range
         self.down_replicas, self.max_response_frames = set(), 10**9
+        self.request_counts = Counter()  # by replica
         self.scopes = {TOKEN: None}  # by token, the intersections of a limited one
 
     def __enter__(self):
@@ -58,6 +60,7 @@ class ScriptedSite:
     async def _start_replica(self, index):
         async def handle_request(request):
             token = request.headers.get("Authorization", "").removeprefix("Bearer ")
+            self.request_counts[index] += 1
             if index in self.down_replicas:
                 return web.json_response({"error": "starting"}, status=503)
             if token not in self.scopes:

@@ -34,7 +34,7 @@ class LimitedConnection:
         self.capacity_ratio, self.paused_urls = capacity_ratio, set()
         self.streams = {}  # by receive queue, the base URL and the unsent frames
 
-    async def find_route(self, _):
+    async def find_route(self, *_):
         return SectorRoute(0, 0, [ReplicaUrl(node, url) for node, url in enumerate(URLS)])
 
     @asynccontextmanager

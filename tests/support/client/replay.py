@@ -46,6 +46,9 @@ class ScriptedDriver:
     def publish_frame(self, frame):
         self.feed.publish_outcome(frame, self.build_outcome(frame))
 
+    def find_slow_member(self):
+        return None
+
     def get_epoch(self, frame):
         return next((item for item in self.epochs[::-1] if item.first_frame <= frame), None)
 

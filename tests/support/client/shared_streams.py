@@ -30,7 +30,10 @@ def build_outcome(ids):
 class ReplicaServer:
     def __init__(self):
         self.drivers = {
-            sector: SimpleNamespace(feed=LiveFeed(), get_epoch=lambda _: None) for sector in (0, 1)
+            sector: SimpleNamespace(
+                feed=LiveFeed(), get_epoch=lambda _: None, find_slow_member=lambda: None
+            )
+            for sector in (0, 1)
         }
         throttle, authorizer = BackgroundThrottle(WorkerLoad(), lambda: 1.0), Authorizer()
         tokens = [

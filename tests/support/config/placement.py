@@ -1,7 +1,7 @@
 """Shared helpers for the tests of placement."""
 
 from polefuse.config.migration import plan_next_step
-from polefuse.config.site import validate_site
+from polefuse.config.site_validation import validate_site
 
 
 def list_steps(current, target):

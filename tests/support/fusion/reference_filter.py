@@ -1,4 +1,61 @@
-"""The motion filter of docs/internals/fusion.md as float64 NumPy matrices, for one object."""
+"""The motion filter of docs/design/fusion.md as float64 NumPy matrices, for one object.
+
+The state is x = (p, v, a, θ, ω): position, velocity and acceleration in the plane, the axis of the
+body, and its yaw rate. Each slot has five Kalman filters, one per kind of motion, in an
+interacting-multiple-model filter.
+
+Mixing. Mode i is left with probability eᵢ per frame. The next mode is drawn with fixed weights,
+except that the weight of rest falls with speed. Each mode starts the frame with the mean and
+covariance of the probability that flows into it.
+
+Prediction. With T = 0.1 s, the unit vector n across θ', retentions rho and white noise w:
+
+    ω' = rho_ω ω + w_ω                        θ' = θ + T ω'
+    a' = rho_a (I - C) a - C v / T + w_a      v' = v + T a'      p' = p + T (v + v') / 2
+
+Mode:
+- Rest. C, the velocity that it cancels: I. Noise: Almost none.
+- Steady. C, the velocity that it cancels: n nᵀ. Noise: Small.
+- Accelerating. C, the velocity that it cancels: n nᵀ. Noise: Large along the axis.
+- Turning. C, the velocity that it cancels: n nᵀ. Noise: Large in the yaw rate.
+- Free, for skids and sidesteps. C, the velocity that it cancels: 0. Noise: Large in every
+  direction.
+
+Without measured headings, C is 0 for every moving mode. The speed along the axis may be negative.
+Headings are compared modulo 180°, and a separate vote decides which end is the front. With
+detections, motion overrules that vote for good: above 3 m/s, or above 1 m/s once the vehicle has
+travelled 10 m. From then on, a detected heading over 35° off the course counts as an error, and not
+as a skid. A vehicle without a measured heading faces along its velocity, and below 3 m/s away from
+a point that it pulls 3 m behind it. It therefore keeps the direction in which it came to a stop. If
+it has never moved, its published heading is 0, and hazards take it to be parallel to the
+approaching vehicle.
+
+Measurement. A token that is τ old, from a pole in direction -u, measures:
+
+    position      h(x) = p - τ v + τ² a / 2 - s d u + b
+    radial speed  h(x) = u · (v - τ a)
+    heading       h(x) = θ - τ ω
+
+Here d is the distance from the box's centre to its edge along u, s is the pole's estimated bias
+towards that edge, and b is a running estimate of this sensor's bias for this object. A sensor's
+errors are correlated in time, by a factor f that falls exponentially with the interval at a rate
+that is estimated per pole. The filter therefore uses the difference from the sensor's previous
+token z₀, whose noise is white:
+
+    nu = (z - h(x)) - f (z₀ - h₀(x))      H = ∂(h - f h₀) / ∂x      R' = (1 - f²) R
+
+f is 0 for a vehicle's token that is older than z₀, which comes from another camera of the pole. An
+innovation nu beyond about three standard deviations gets a larger R'. For the detection of a
+vehicle or cyclist, that deviation includes 0.6 m per second between a slow sensor's images, which a
+start can cause.
+
+For detections, R' also has a factor per sensor (`noise_scale`) between 0.02 and 4.5. It is learned
+from the sizes of that sensor's innovations, and replaces the estimate of the rate.
+
+Update. The tokens of a frame are summed into Λ = Σ Hᵀ R'⁻¹ H and η = Σ Hᵀ R'⁻¹ nu, at one predicted
+state x̄. Each mode then takes P⁺ = (P⁻¹ + Λ)⁻¹ and x⁺ = x + P⁺ (η - Λ (x - x̄)), and its
+probability is multiplied by a power of the likelihood.
+"""
 
 from typing import NamedTuple
 

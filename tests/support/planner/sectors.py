@@ -11,7 +11,7 @@ from polefuse.codec.bundle import load_bundle
 from polefuse.constants import CAR, CLASS_COUNT, PLAN_LEAD_FRAMES
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.modes import PlanMode
-from polefuse.planner.sector_planner import SectorPlanner, create_policy
+from polefuse.planner.sector_planner import SectorPlanner, create_policies
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.grid import build_sector_layout
 
@@ -32,8 +32,8 @@ class StaticSector:
             newest_frame=FIRST_FRAME,
             compute_centres_m=fusion.compute_centres_m,
         )
-        policy = create_policy(policy, self.layout, self.bundle, fusion.slot_count)
-        self.planner = SectorPlanner(self.layout, self.bundle, policy, self.fusion)
+        policies = create_policies(policy, self.layout, self.bundle, fusion.slot_count)
+        self.planner = SectorPlanner(self.layout, self.bundle, policies, self.fusion)
         self.is_reachable = np.ones(self.layout.pole_count, np.bool_)
 
     def add_slot(self, row, xy_m, variance_m2, class_index=CAR, hazard_forecast=0.0):
@@ -65,7 +65,7 @@ class StaticSector:
     def plan_next_frame(self, budget_bytes, mode=PlanMode.NORMAL):
         self.fusion.newest_frame += 1
         frame = self.fusion.newest_frame + PLAN_LEAD_FRAMES
-        return self.planner.plan_frame(frame, budget_bytes, self.is_reachable, mode)
+        return self.planner.plan_frame(frame, [budget_bytes], self.is_reachable, mode)
 
     def sum_by_intersection(self, pole_values):
         return np.bincount(self.layout.pole_intersection_rows, pole_values)

@@ -38,11 +38,15 @@ def count_errors_of_central_cars(rate_hz, delay_s):
     return cluster.count_errors(list_central_cars, 400)
 
 
-def count_errors_of_adjacent_pedestrians(delay_s, arrival_s=0.17):
+def count_errors_of_adjacent_pedestrians(delay_s, arrival_s=0.17, fields_m=(None, None)):
     users = [RoadUser("pedestrian", -20 - 20j), RoadUser("pedestrian", -21 - 19j)]
     prompt = Detector(lambda _: users[:1], "wide", 5)
     delayed = Detector(lambda _: users[1:], "narrow", 5, delay_s, phase_s=arrival_s - delay_s)
-    return DetectorCluster([[prompt, delayed]]).count_errors(lambda _: users, 200)
+    detectors = [
+        item._replace(field_of_view_m=field_m)
+        for item, field_m in zip((prompt, delayed), fields_m, strict=True)
+    ]
+    return DetectorCluster([detectors]).count_errors(lambda _: users, 200)
 
 
 def encode_beside_radar(line):

@@ -7,6 +7,8 @@ from tests.support.pole.detectors import RoadUser, build_cars, list_pedestrians
 from tests.support.pole.omissions import list_missed_users
 from tests.support.sector_cluster import START_NS
 
+# About a dozen tokens a frame for four poles. Rounding errors decide the outcome at any one budget.
+BUDGETS_MBIT_S = (0.011, 0.0105, 0.010, 0.0095, 0.012)
 CARS = build_cars()
 WAITING_CARS = [
     RoadUser("car", complex(x_m, y_m))

@@ -22,6 +22,18 @@ COSTS_MS = {
     "sent_datagram": 0.5,
     "fusion": 6.0,
 }
+# Shards of 100 intersections: a frame costs about 40 ms, of which a shed one saves 85%.
+SHARD_COSTS_MS = {
+    "input": 0.2,
+    "sent_message": 0.15,
+    "storage_request": 0.3,
+    "decision": 0.9,
+    "received_datagram": 0.3,
+    "sent_datagram": 0.4,
+    "fusion": 28.0,
+}
+# The part of a fusion before each of its yields, and after the last.
+FUSION_STEP_SHARES = (0.05, 0.2, 0.4, 0.2, 0.15)
 TICK_NS = MILLISECOND_NS
 MAX_STEAL_PERIOD_NS = 80 * MILLISECOND_NS
 # Phase in ms and members in priority order.
@@ -33,13 +45,14 @@ PLACEMENTS = [
     (80, (1, 0, 2)),
     (0, (2, 1, 0)),
 ]
+DOUBLE_PLACEMENTS = [*PLACEMENTS, *(((phase + 20) % 100, nodes) for phase, nodes in PLACEMENTS)]
 
 
 class QueuedCluster(Cluster):
     """A sector whose inputs wait until a Worker executes them."""
 
-    def __init__(self, queues, loads, phase_ms, members):
-        self._queues, self._loads = queues, loads
+    def __init__(self, queues, loads, costs_ms, phase_ms, members):
+        self._queues, self._loads, self._costs_ms = queues, loads, costs_ms
         super().__init__(phase_ms=phase_ms, replicas=tuple(Replica(node, 0) for node in members))
         random = Random(phase_ms + members[0])
         self.filter_uplink = lambda _: random.randrange(20 * MILLISECOND_NS, 70 * MILLISECOND_NS)
@@ -50,12 +63,10 @@ class QueuedCluster(Cluster):
 
     def deliver_uplink(self, node, datagram, address):
         super().deliver_uplink(node, datagram, address)
-        self._queues[node].append(lambda: (COSTS_MS["received_datagram"], None))
+        self._queues[node].append(lambda: (self._costs_ms["received_datagram"], None))
 
     def execute_input(self, replica, method, *arguments):
-        """Return the input's cost in ms, and a function that applies its effects."""
-        counters = replica._counters
-        granted_bytes = counters.granted_bytes
+        """Return the input's cost in ms without fusion, and a function that applies its effects."""
         method(replica, self.read_clocks(), *arguments)
         effects, datagrams = replica.take_effects(), unpack_downlink(replica.take_datagrams())
         counts = {
@@ -64,9 +75,8 @@ class QueuedCluster(Cluster):
             "storage_request": len(effects.storage_requests),
             "decision": len(effects.decisions),
             "sent_datagram": len(datagrams),
-            "fusion": counters.granted_bytes > granted_bytes,
         }
-        cost_ms = sum(COSTS_MS[name] * count for name, count in counts.items())
+        cost_ms = sum(self._costs_ms[name] * count for name, count in counts.items())
         return cost_ms, lambda: self._apply_effects(replica, effects, datagrams)
 
     def _drive_replica(self, replica, method, *arguments):
@@ -75,10 +85,15 @@ class QueuedCluster(Cluster):
 
 
 class Worker:
-    """Like a server's event loop, alternates between all queued inputs and the oldest timer."""
+    """Like a server's event loop, alternates between all queued inputs and the first due timer."""
 
-    def __init__(self, node, queue, clusters):
+    def __init__(self, node, queue, clusters, fusion_ms):
         self.node, self.cost_factor = node, 0.1
+        self.load = WorkerLoad(read_cpu_ns=lambda: self.cpu_ns)
+        run_proposal, self._fusion_ms = self.load.meter.run_proposal, fusion_ms
+        self.load.meter.run_proposal = lambda now_ns, steps: run_proposal(
+            now_ns, self._charge_fusion(steps)
+        )
         self._queue, self._clusters = queue, clusters
         self._busy_until_ns = self._start_ns = self._polled_count = 0
         self._apply_effects = None
@@ -93,16 +108,29 @@ class Worker:
             if self._apply_effects:
                 self._apply_effects()
             if self._start_ns:
-                load = self._clusters[0].worker_loads[self.node]
-                load.record_work(self._start_ns - START_NS, self._busy_until_ns - START_NS)
+                self.load.record_work(self._start_ns - START_NS, self._busy_until_ns - START_NS)
                 self._start_ns = 0
+            previous_cpu_ns = self.cpu_ns
             cost_ms, self._apply_effects = self._execute_next_input(now_ns)
             if not cost_ms:
                 break
-            cost_ns = round(cost_ms * self.cost_factor * MILLISECOND_NS)
-            self.cpu_ns += cost_ns
+            self._add_cost(cost_ms)
             self._start_ns = max(self._busy_until_ns, now_ns - TICK_NS)
-            self._busy_until_ns = self._start_ns + cost_ns
+            self._busy_until_ns = self._start_ns + self.cpu_ns - previous_cpu_ns
+
+    def _add_cost(self, cost_ms):
+        self.cpu_ns += round(cost_ms * self.cost_factor * MILLISECOND_NS)
+
+    def _charge_fusion(self, steps):
+        for index, share in enumerate(FUSION_STEP_SHARES):
+            try:
+                next(steps)
+            except StopIteration as end:
+                self._add_cost(self._fusion_ms * share * (index > 0))
+                return end.value
+            self._add_cost(self._fusion_ms * share)
+            yield
+        raise AssertionError("FUSION_STEP_SHARES lacks a step")
 
     def _check_stop(self, now_ns):
         """Return whether the worker is in one of the slices that make up stolen_share."""
@@ -115,10 +143,14 @@ class Worker:
     def _execute_next_input(self, now_ns):
         if not self._polled_count:
             self._polled_count = len(self._queue)
-            cluster = min(
-                self._clusters, key=lambda item: item.replicas[self.node].get_deadline_ns()
-            )
-            if START_NS + (replica := cluster.replicas[self.node]).get_deadline_ns() <= now_ns:
+            due = [
+                (replica.get_timer_rank(now_ns - START_NS), deadline_ns, index)
+                for index, replica in enumerate(item.replicas[self.node] for item in self._clusters)
+                if START_NS + (deadline_ns := replica.get_deadline_ns()) <= now_ns
+            ]
+            if due:
+                cluster = self._clusters[min(due)[-1]]
+                replica = cluster.replicas[self.node]
                 return cluster.execute_input(replica, SectorReplica.handle_timer)
         if not self._polled_count:
             return 0, None
@@ -129,15 +161,14 @@ class Worker:
 class SharedWorkers:
     """Six sectors on three nodes with one worker each."""
 
-    def __init__(self):
-        queues = [deque() for _ in range(3)]
-        loads = [
-            WorkerLoad(read_cpu_ns=lambda node=node: self._all_workers[node].cpu_ns)
-            for node in range(3)
+    def __init__(self, costs_ms=COSTS_MS, placements=PLACEMENTS):
+        queues, self.clusters = [deque() for _ in range(3)], []
+        self.workers = [
+            Worker(node, queue, self.clusters, costs_ms["fusion"])
+            for node, queue in enumerate(queues)
         ]
-        self.clusters = [QueuedCluster(queues, loads, *placement) for placement in PLACEMENTS]
-        self.workers = [Worker(node, queue, self.clusters) for node, queue in enumerate(queues)]
-        self._all_workers = self.workers
+        loads = [worker.load for worker in self.workers]
+        self.clusters += [QueuedCluster(queues, loads, costs_ms, *item) for item in placements]
         self.run_frames(60)
 
     def set_cost_factor(self, cost_factor):

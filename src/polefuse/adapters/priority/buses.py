@@ -6,8 +6,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
-import shapely
-
 from polefuse.adapters.ambiguity import exclude_ignored
 from polefuse.adapters.controller_file import PrioritySettings
 from polefuse.adapters.zones import MIN_MOVING_SPEED_M_S, measure_closing_speed_m_s
@@ -17,8 +15,12 @@ from polefuse.results.schema import DetectedObject, Result
 # A bus counts once this many results have shown it on its approach.
 _MIN_SIGHTING_COUNT: Final = 5
 _LOSS_TIMEOUT_S: Final = 1.0
+_MARGIN_SIGMAS, _MAX_MARGIN_M = 2.0, 5.0
 # A slower bus is expected to speed up, or to be let through by the priority.
 _MIN_EXPECTED_SPEED_M_S: Final = 4.0
+# A bus with this speed at the stop line does not stop there.
+_MIN_COMMITTED_SPEED_M_S: Final = 6.0
+_RESULT_LATENCY_S: Final = 0.25
 _DEPARTURE_MARGIN_S: Final = 2.0
 _LATENESS_CHECK_INTERVAL_S: Final = 1.0
 # A new process needs this many results to find the bus for which another process has a request.
@@ -48,6 +50,21 @@ class _Bus:
     departure_s: float = math.inf
     sighting_count: int = 0
     is_admitted: bool = False  # it has been near and late enough, which is not checked again
+
+
+def _is_on_approach(item: DetectedObject, approach: Approach) -> bool:
+    """From 100 m, the error of a bearing can exceed the distance to the approach's edge."""
+    xx, _, yy = item.covariance_m2
+    margin_m = min(_MARGIN_SIGMAS * math.sqrt(xx + yy), _MAX_MARGIN_M)
+    return approach.contains_point(item.x_m, item.y_m, margin_m)
+
+
+def _has_reached_line(item: DetectedObject, approach: Approach) -> bool:
+    """A fast bus checks out with its front, since each further second is the side street's."""
+    distance_m = approach.measure_distance_m(item.x_m, item.y_m)
+    if (speed_m_s := measure_closing_speed_m_s(approach, item)) >= _MIN_COMMITTED_SPEED_M_S:
+        distance_m -= item.length_m / 2 + _RESULT_LATENCY_S * speed_m_s
+    return distance_m <= 0
 
 
 class BusTracker:
@@ -110,9 +127,9 @@ class BusTracker:
         ]
         for item in exclude_ignored(buses, self._map):
             for strategy, approach in self._approaches:
-                if shapely.intersects_xy(
-                    approach.polygon, item.x_m, item.y_m
-                ) and self._add_sighting(item, strategy, approach, capture_s):
+                if _is_on_approach(item, approach) and self._add_sighting(
+                    item, strategy, approach, capture_s
+                ):
                     break
             else:
                 self._remove_passed_bus(item)
@@ -143,7 +160,7 @@ class BusTracker:
         """Return whether item approaches the stop line, or stands before it."""
         distance_m = approach.measure_distance_m(item.x_m, item.y_m)
         speed_m_s = measure_closing_speed_m_s(approach, item)
-        if distance_m <= 0 or speed_m_s <= -MIN_MOVING_SPEED_M_S:
+        if _has_reached_line(item, approach) or speed_m_s <= -MIN_MOVING_SPEED_M_S:
             return False
         if (bus := self._buses.get(item.id)) is None or bus.strategy != strategy:
             bus = self._buses[item.id] = _Bus(strategy, approach)
@@ -170,6 +187,6 @@ class BusTracker:
     def _remove_passed_bus(self, item: DetectedObject) -> None:
         """One that has only left its approach's polygon may return until it counts as lost."""
         bus = self._buses.get(item.id)
-        if bus and bus.approach.measure_distance_m(item.x_m, item.y_m) <= 0:
+        if bus and _has_reached_line(item, bus.approach):
             del self._buses[item.id]
             self._sequences[bus.strategy] += self._served_ids.get(bus.strategy) == item.id

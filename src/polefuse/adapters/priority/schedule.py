@@ -84,7 +84,10 @@ def parse_feed(content: bytes) -> Feed:
     except DecodeError:
         message.Clear()
     if not message.header.gtfs_realtime_version:
-        raise InputError("expected a GTFS-realtime FeedMessage in the protocol buffer format")
+        raise InputError(
+            "expected a GTFS-realtime FeedMessage in the protocol buffer format, and not JSON or a "
+            f"static GTFS archive; got {len(content)} bytes that start with {content[:4]!r}"
+        )
     feed, feed_s = Feed([], {}), message.header.timestamp
     for entity in (item for item in message.entity if not item.is_deleted):
         if entity.HasField("trip_update"):

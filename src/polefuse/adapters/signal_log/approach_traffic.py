@@ -29,11 +29,12 @@ def pair_with_approaches(
     vehicles: list[DetectedObject], geometry: IntersectionMap
 ) -> Iterator[tuple[DetectedObject, Approach]]:
     """Yield each of vehicles whose centre is in an approach with a stop line, with that one."""
-    if vehicles:
-        x_m, y_m = [item.x_m for item in vehicles], [item.y_m for item in vehicles]
-        for item, index in zip(vehicles, geometry.find_approach_indices(x_m, y_m), strict=True):
-            if index >= 0 and geometry.approaches[index].stop_line is not None:
-                yield item, geometry.approaches[index]
+    for item in vehicles:
+        for approach in geometry.approaches:
+            if approach.contains_point(item.x_m, item.y_m):
+                if approach.stop_line is not None:
+                    yield item, approach
+                break
 
 
 def find_lane(approach: Approach, item: DetectedObject) -> Lane | None:

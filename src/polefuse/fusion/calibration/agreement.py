@@ -20,11 +20,14 @@ from polefuse.fusion.calibration.matching import (
     get_category,
     get_origin,
     get_position,
+    measure_length,
     measure_novelty,
     measure_speed,
 )
 from polefuse.fusion.calibration.state import (
+    ERROR_COUNT,
     HEADING,
+    LATENCY,
     MAX_MEMBERS,
     MAX_SIGHTING_AGE_FRAMES,
     VEHICLE_CATEGORY,
@@ -49,12 +52,16 @@ _TOLERATED_SHARE: Final = 0.7  # of the match rate
 _MIN_EXPECTED_RATE: Final = 0.2  # so poles that never match are searched again, as traffic passes
 # The suspicion from which a pair is searched, by its number of failed searches.
 SEARCH_THRESHOLDS: Final = 2.0 * 1.4 ** np.arange(6)
+NEW_POLE_SHARE: Final = 0.4  # of those, for the first searches of a pole that agrees with no other
 _MAX_ELAPSED_S: Final = 2.0
 # A small turn or latency keeps many matches, but leaves unmatched sightings close together.
 _NEAR_MISS_SUSPICION: Final = 1.2
 _NEAR_MISS_M: Final = 3.0
 _NEAR_MISS_S: Final = 0.7  # of travel, in addition
 _PROPOSAL_SUSPICION: Final = 0.25  # a pole with a proposal may be repaired at any time
+MIN_SUSPECT_LAG_S: Final = 0.12
+_MIN_LAG_SIGMAS: Final = 2.5
+_LAG_SUSPICION: Final = 7.0  # enough for a search of a dormant group
 _MIN_LANE_OFFSET_M: Final = 1.5
 
 
@@ -62,6 +69,14 @@ _MIN_LANE_OFFSET_M: Final = 1.5
 def get_pair(group: Record, member: int, other: int) -> Record:
     """Return the record that compares the sightings of member with those of other."""
     return group.pairs[member * MAX_MEMBERS + other]
+
+
+@internal_kernel
+def measure_priority(pair: Record, kind: int) -> float:
+    """Return a suspicion as a share of the one from which the pair is searched."""
+    is_urgent = kind and pair.is_verified  # Searches for a repair must not delay a second fault.
+    index = min(pair.failed_search_count, 1) if is_urgent else pair.failed_search_count
+    return float(pair.suspicions[kind] / SEARCH_THRESHOLDS[index])
 
 
 @internal_kernel
@@ -88,22 +103,21 @@ def _is_near_miss(scene: Record, row: int, other: int) -> bool:
     if scene.witness_masks[row] >> other & 1:
         return False
     velocity_m_s = complex(scene.vx_m_s[row], scene.vy_m_s[row])
-    speed_m_s, member = abs(velocity_m_s), scene.members[row]
+    speed_m_s, member = measure_length(velocity_m_s), scene.members[row]
     for candidate in range(scene.starts[other], scene.starts[other + 1]):
         if not scene.witness_masks[candidate] >> member & 1:
             change_m_s = complex(scene.vx_m_s[candidate], scene.vy_m_s[candidate]) - velocity_m_s
             offset_m = get_position(scene, candidate) - get_position(scene, row)
-            offset_m *= velocity_m_s.conjugate() / speed_m_s
+            offset_m *= velocity_m_s.conjugate() * (1 / speed_m_s)
             is_near = abs(offset_m.real) < _NEAR_MISS_M + _NEAR_MISS_S * speed_m_s
-            if is_near and abs(offset_m.imag) < _NEAR_MISS_M and abs(change_m_s) < speed_m_s / 2:
+            is_near &= abs(offset_m.imag) < _NEAR_MISS_M
+            if is_near and measure_length(change_m_s) < speed_m_s / 2:
                 return True
     return False
 
 
 @internal_kernel
-def _compare_pair(
-    scene: Record, group: Record, member: int, other: int, monitor: Record, elapsed_s: float
-) -> None:
+def _compare_pair(scene: Record, group: Record, member: int, other: int, monitor: Record) -> None:
     """Compare the sightings of member with those of other, whose monitor is given."""
     is_complete = monitor.is_complete
     pair, reverse = get_pair(group, member, other), get_pair(group, other, member)
@@ -111,18 +125,21 @@ def _compare_pair(
     for kind in range(2):
         total = matched = missed = near = 0.0
         for row in range(scene.starts[member], scene.starts[member + 1]):
-            if (get_category(scene, row) == VEHICLE_CATEGORY) == kind:
-                weight = measure_novelty(measure_speed(scene, row), min(elapsed_s, _MAX_ELAPSED_S))
+            if (get_category(scene, row) == VEHICLE_CATEGORY) == kind and scene.novelties[row]:
+                weight = scene.novelties[row]
                 total += weight
                 matched += weight * (scene.witness_masks[row] >> other & 1)
-                near += weight * (weight > 0 and _is_near_miss(scene, row, other))
+                near += weight * _is_near_miss(scene, row, other)
                 missed += weight * (scene.dissent_masks[row] >> other & 1)
         miss_cost = _MISS_COST if kind or pair.is_verified else _CROWD_MISS_COST
         agreement += matched - miss_cost * missed * (1.0 if is_complete else _PARTIAL_UPLOAD_WEIGHT)
         contradiction += missed * is_complete - _MATCH_REFUTATION * matched
         expected = total * max(_TOLERATED_SHARE * pair.match_rates[kind], _MIN_EXPECTED_RATE)
         expected += _NEAR_MISS_SUSPICION * near + _PROPOSAL_SUSPICION * monitor.has_proposal * total
+        if monitor.has_proposal and not kind:  # Slow road users match after a repair too.
+            expected = max(expected, matched + _PROPOSAL_SUSPICION * total)
         pair.suspicions[kind] = max(pair.suspicions[kind] + expected - matched, 0.0)
+        pair.is_rising = expected > matched  # The value for vehicles remains.
         pair.match_rates[kind] += _RATE_GAIN * (matched - total * pair.match_rates[kind])
     lowest = _MIN_EXCLUDED_AGREEMENT if monitor.is_excluded else _MIN_AGREEMENT
     pair.agreement = reverse.agreement = min(max(agreement, lowest), MAX_AGREEMENT)
@@ -130,7 +147,8 @@ def _compare_pair(
     pair.contradiction = min(max(contradiction, 0.0), 1.5 * MAX_CONTRADICTION)
     suspicion = max(pair.suspicions[0], pair.suspicions[1])
     pair.failed_search_count *= suspicion > 0 or agreement <= MAX_AGREEMENT or monitor.has_proposal
-    group.needs_search |= suspicion > SEARCH_THRESHOLDS[pair.failed_search_count]
+    share = 1.0 if pair.is_verified or agreement > 0 else NEW_POLE_SHARE
+    group.needs_search |= max(measure_priority(pair, 0), measure_priority(pair, 1)) > share
     group.needs_assessment |= pair.is_verified and pair.contradiction > MAX_CONTRADICTION
 
 
@@ -138,13 +156,16 @@ def _compare_pair(
 def compare_members(scene: Record, group: Record, monitors: RecordArray, elapsed_s: float) -> None:
     """Add the scene to the group's pairs, and set its witness_masks and dissent_masks."""
     _find_witnesses(scene, group, monitors)
+    elapsed_s = min(elapsed_s, _MAX_ELAPSED_S)
+    for row in range(scene.starts[group.member_count]):
+        scene.novelties[row] = measure_novelty(measure_speed(scene, row), elapsed_s)
     for other, row in enumerate(group.pole_rows[: group.member_count]):
         monitor = monitors[row]
         if scene.frame - monitor.upload_frame > MAX_SIGHTING_AGE_FRAMES or monitor.is_frozen:
             continue
         for member in range(group.member_count):
             if member != other:
-                _compare_pair(scene, group, member, other, monitor, elapsed_s)
+                _compare_pair(scene, group, member, other, monitor)
                 # A distortion ends when the pole matches another one again.
                 monitor.is_distorted &= (
                     get_pair(group, member, other).agreement < PROBABLE_AGREEMENT
@@ -152,14 +173,40 @@ def compare_members(scene: Record, group: Record, monitors: RecordArray, elapsed
 
 
 @internal_kernel
-def has_suspicion(group: Record) -> bool:
-    """Return whether two poles that usually match have stopped doing so."""
-    is_suspect = False
-    for member in range(group.member_count):
-        for other in range(group.member_count):
-            pair = get_pair(group, member, other)
-            is_suspect |= pair.is_verified and pair.suspicions[1] > SEARCH_THRESHOLDS[0] / 2
-    return is_suspect
+def is_corroborated(group: Record, suspect: int, must_rise: bool) -> bool:
+    """Return whether two verified partners, or the only one, lack their usual matches with suspect.
+
+    A fault affects all of its pairs, and an occlusion usually one. With must_rise, only vehicles
+    count, and only if the last comparison lacked some.
+    """
+    partner_count = suspicion_count = 0
+    for witness in range(group.member_count):
+        pair = get_pair(group, witness, suspect)
+        suspicion = max(pair.suspicions[0], pair.suspicions[1])
+        suspicion = pair.suspicions[1] * pair.is_rising if must_rise else suspicion
+        partner_count += pair.is_verified
+        suspicion_count += pair.is_verified and suspicion > SEARCH_THRESHOLDS[0] / 2
+    return suspicion_count >= max(min(partner_count, 2), 1)
+
+
+@internal_kernel
+def suspect_latencies(group: Record) -> None:
+    """Add suspicion where the past pairs show a latency that the narrow prior does not admit.
+
+    Slow road users keep their matches under such a latency, so this score test must find it.
+    """
+    estimate, size = group.estimate, group.member_count * ERROR_COUNT
+    for suspect in range(group.member_count):
+        unknown = suspect * ERROR_COUNT + LATENCY
+        information, gradient = (
+            estimate.information[unknown * (size + 1)],
+            estimate.gradient[unknown],
+        )
+        if gradient > max(MIN_SUSPECT_LAG_S * information, _MIN_LAG_SIGMAS * information**0.5):
+            for witness in range(group.member_count):
+                pair = get_pair(group, witness, suspect)
+                pair.suspicions[0] += pair.is_verified * _LAG_SUSPICION
+            group.needs_search = True
 
 
 @internal_kernel

@@ -12,7 +12,6 @@ from typing import Final
 
 from polefuse.fusion.calibration.agreement import get_pair
 from polefuse.fusion.calibration.field_of_view import publish_visibilities
-from polefuse.fusion.calibration.sightings import get_survey_rotation
 from polefuse.fusion.calibration.state import (
     HEADING,
     LATENCY,
@@ -40,6 +39,8 @@ _LEVER_MARGIN: Final = math.sqrt(1 + MAX_CORRECTION_M / LIMIT_RANGE_M)
 # For this long, the other poles refine a knock, which the pole's own view gives only roughly.
 _KNOCK_SETTLING_FRAMES: Final = 50
 _ASSESSMENT_PERIOD_FRAMES: Final = 20
+_REASSESSED_M: Final = 0.25  # the change of a limited estimate that needs another assessment
+TYPICAL_SPEED_M_S: Final = 10.0
 # A pole whose tokens at TYPICAL_RANGE_M move by more than _JUMP_M loses the slots it alone saw.
 TYPICAL_RANGE_M: Final = 25.0
 _JUMP_M: Final = 1.5
@@ -149,6 +150,7 @@ def _write_pose(
     pole.y_m = origin_m.imag + _limit_error(group, monitor, member, Y, share)
     heading_rad = pole.configured_heading_rad + _limit_error(group, monitor, member, HEADING, share)
     pole.heading_rad = heading_rad
+    monitor.survey_rotation = cmath.rect(1.0, pole.configured_heading_rad - pole.heading_rad)
     pole.cosine, pole.sine = math.cos(heading_rad), math.sin(heading_rad)
     pole.range_scale = 1 + _limit_error(group, monitor, member, RANGE_SCALE, share)
     pole.range_offset_m = _limit_error(group, monitor, member, RANGE_OFFSET, share)
@@ -179,7 +181,17 @@ def _check_survey(group: Record, monitors: RecordArray) -> None:
 
 
 @internal_kernel
-def _apply_group(
+def _has_drifted(group: Record, member: int) -> bool:
+    """Return whether the member's pose or latency has changed since the last assessment."""
+    errors, assessed = group.estimate.errors[member], group.assessed_errors[member]
+    change_m = abs(errors[X] - assessed[X]) + abs(errors[Y] - assessed[Y])
+    change_m += TYPICAL_RANGE_M * abs(errors[HEADING] - assessed[HEADING])
+    change_m += TYPICAL_SPEED_M_S * abs(errors[LATENCY] - assessed[LATENCY])
+    return bool(change_m > _REASSESSED_M)
+
+
+@kernel
+def apply_group(
     state: CalibrationState, group: Record, poles: RecordArray, table: SlotTable, frame: int
 ) -> None:
     """Write the group's applied values, weights and doubts to the records that fusion reads."""
@@ -202,26 +214,21 @@ def _apply_group(
             pole.is_doubtful = monitor.is_doubtful and not is_excluded
             state.sector[0].fault_revision += 1
         monitor.is_faulty = is_faulty
-        group.needs_assessment |= exceeds_limit or is_faulty or monitor.is_ambiguous
+        group.needs_assessment |= is_faulty or monitor.is_ambiguous
+        group.needs_assessment |= exceeds_limit and _has_drifted(group, member)
         pole.surface_share = group.estimate.errors[member, SURFACE_SHARE]
         log_variance = state.sector[0].log_variance + monitor.log_variance
         pole.variance_scale = state.variance_priors[row] * math.exp(log_variance)
-        if group.updated_frame == group.compared_frame:
-            publish_visibilities(monitor, pole, get_survey_rotation(pole))
+        publish_visibilities(monitor, pole)
     group.needs_assessment &= is_assessment_due
     _check_survey(group, state.monitors)
+    group.is_changed = False
 
 
 @kernel
-def apply_estimates(reference: Reference, frame: int, fusion: Reference) -> bool:
-    """Pass the changed groups on to the Workspace fusion.
-
-    Return whether a group needs an assessment or a search.
-    """
-    state, workspace, has_work = reference.value, fusion.value, False
+def apply_estimates(reference: Reference, frame: int, fusion: Reference) -> None:
+    """Pass the changed groups on to the Workspace fusion."""
+    state, workspace = reference.value, fusion.value
     for group in state.groups:
         if group.is_changed:
-            _apply_group(state, group, workspace.poles, workspace.table, frame)
-            group.is_changed = False
-        has_work |= group.needs_assessment or group.needs_search
-    return has_work
+            apply_group(state, group, workspace.poles, workspace.table, frame)

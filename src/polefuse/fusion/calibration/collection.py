@@ -3,18 +3,22 @@
 from typing import Final
 
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.fusion.calibration.field_of_view import extend_view
+from polefuse.fusion.calibration.knocks import prefetch_trials
+from polefuse.fusion.calibration.matching import measure_length
 from polefuse.fusion.calibration.sightings import add_sightings, remove_sightings
 from polefuse.fusion.calibration.standstill import detect_standstill
-from polefuse.fusion.calibration.state import MAX_SIGHTING_AGE_FRAMES
+from polefuse.fusion.calibration.state import MAX_SIGHTING_AGE_FRAMES, CalibrationState
 from polefuse.fusion.interface import Coverage
 from polefuse.fusion.slots import Record
-from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.reference import Reference
+from polefuse.fusion.workspace import Workspace
+from polefuse.jit import internal_kernel
+from polefuse.simd.arrays import prefetch_rows
 
+MIN_COVERAGE: Final = 0.9
 # Sightings reach this far beyond the intersection's centre.
 _RANGE_MARGIN_M: Final = 35.0
 _LARGE_UPLOAD_TOKENS: Final = 16
+_LARGE_RATE_TOKENS: Final = 4  # per frame, above which a dormant group's uploads are sampled
 _MAX_GAP_FRAMES: Final = 20  # between uploads with tokens; a small budget causes nearly such gaps
 
 
@@ -29,40 +33,46 @@ def _record_summary(monitor: Record, coverage: Coverage, pole_row: int, sent_mas
     monitor.alive_mask = (earlier_mask | alive_mask) & ~sent_mask
 
 
-@kernel
+@internal_kernel
 def collect_sightings(
-    reference: Reference, frame: int, fusion: Reference, coverage: Coverage
+    state: CalibrationState,
+    group: Record,
+    row: int,
+    workspace: Workspace,
+    coverage: Coverage,
+    is_due: bool,
 ) -> None:
-    """Set each group's is_due, and update the sightings from the Workspace fusion."""
-    state, workspace = reference.value, fusion.value
-    slots, poles, tokens = workspace.table.slots, workspace.poles, workspace.tokens
-    reads_detections = workspace.table.parameters[0].reads_detections != 0
-    state.sector[0].frame_count += 1
-    for group_row, group in enumerate(state.groups):
-        group.is_due = (state.sector[0].frame_count - 1 + group_row) % group.period == 0
-        for row in group.pole_rows[: group.member_count]:
-            pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
-            own_tokens = tokens[pole.token_start : pole.token_end]
-            _record_summary(monitor, coverage, row, pole.sent_mask)
-            # A detector that has no candidates at all may send no complete upload either.
-            is_empty = (
-                not (len(own_tokens) or monitor.alive_mask) and monitor.covered_frame == frame
-            )
-            is_empty &= frame - monitor.upload_frame > _MAX_GAP_FRAMES or not monitor.sighting_count
-            is_empty &= coverage.new_candidates[row] > 0 and reads_detections
-            is_complete = coverage.new_candidates[row] == 1 or is_empty
-            # covered_frame refers to the working sensors, and coverage to all sensors.
-            if monitor.covered_frame == frame:
-                monitor.is_partly_blind = coverage.new_candidates[row] == 0
-            # A large upload replaces most sightings, so only those that get compared are needed.
-            is_needed = group.is_due or frame - monitor.upload_frame > group.period
-            is_needed |= len(own_tokens) < _LARGE_UPLOAD_TOKENS and not is_complete
-            if not (is_needed and (len(own_tokens) or is_complete)):
-                continue
-            monitor.is_complete = is_complete
-            detect_standstill(monitor, pole, own_tokens, frame)
-            first_frame = frame if is_complete else frame - MAX_SIGHTING_AGE_FRAMES
-            remove_sightings(monitor, sightings, own_tokens, first_frame)
-            range_m = _RANGE_MARGIN_M + abs(complex(pole.x_m, pole.y_m) - group.centre_m)
-            add_sightings(monitor, sightings, pole, own_tokens, slots, frame, range_m)
-            extend_view(monitor, sightings)
+    """Update the sightings of the pole in row from its upload of scene.frame, if that is needed."""
+    pole, monitor, frame = workspace.poles[row], state.monitors[row], state.scene[0].frame
+    tokens, slots = workspace.tokens[pole.token_start : pole.token_end], workspace.table.slots
+    _record_summary(monitor, coverage, row, pole.sent_mask)
+    new_candidates, gap_frames = coverage.new_candidates[row], frame - monitor.received_frame
+    if len(tokens):
+        monitor.received_frame = frame
+    if new_candidates > MIN_COVERAGE:
+        monitor.covered_frame = frame
+    # covered_frame refers to the working sensors, and coverage to all sensors.
+    if monitor.covered_frame == frame:
+        monitor.is_partly_blind = new_candidates == 0
+    # A detector that has no candidates at all may send no complete upload either.
+    is_empty = not (len(tokens) or monitor.alive_mask) and monitor.covered_frame == frame
+    is_empty &= frame - monitor.upload_frame > _MAX_GAP_FRAMES or not monitor.sighting_count
+    is_empty &= new_candidates > 0 and workspace.table.parameters[0].reads_detections != 0
+    is_complete = new_candidates == 1 or is_empty
+    # A large upload replaces most sightings, so only those that get compared are needed.
+    is_small = len(tokens) < _LARGE_UPLOAD_TOKENS and not is_complete
+    is_small &= not group.is_dormant or len(tokens) <= _LARGE_RATE_TOKENS * gap_frames
+    is_needed = is_due or is_small or frame - monitor.upload_frame > group.period
+    if not (is_needed and (len(tokens) or is_complete)):
+        return
+    prefetch_rows(state.monitors, row, 1)
+    prefetch_rows(state.sightings[row], 0, len(tokens))
+    for token in tokens:
+        prefetch_rows(slots, token.slot_index, 1)
+    monitor.is_complete, sightings = is_complete, state.sightings[row]
+    detect_standstill(monitor, tokens, frame)
+    first_frame = frame if is_complete else frame - MAX_SIGHTING_AGE_FRAMES
+    remove_sightings(monitor, sightings, tokens, first_frame)
+    range_m = _RANGE_MARGIN_M + measure_length(complex(pole.x_m, pole.y_m) - group.centre_m)
+    add_sightings(monitor, sightings, pole, tokens, slots, frame, range_m)
+    prefetch_trials(state, row, len(tokens))

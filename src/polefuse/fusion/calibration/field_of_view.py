@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from polefuse.fusion.calibration.state import CATEGORY_COUNT
 from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
-from polefuse.fusion.slots import Record, RecordArray
+from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel
 
 _PRIOR_COUNT: Final = 0.5
@@ -43,15 +43,14 @@ def add_detection(monitor: Record, direction: complex) -> None:
 
 
 @internal_kernel
-def extend_view(monitor: Record, sightings: RecordArray) -> None:
-    """Record that the pole sees each category as far as its sightings, with any sensor."""
-    for sighting in sightings[: monitor.sighting_count]:
-        index = find_bearing_bin(sighting.direction.real, sighting.direction.imag)
-        range_m = sighting.range_m + _RANGE_MARGIN_M
-        # A pole that detects a pedestrian also detects larger users there, but not the reverse.
-        for category in range(sighting.category, CATEGORY_COUNT):
-            seen_m = monitor.seen_ranges_m[category, index]
-            monitor.seen_ranges_m[category, index] = max(seen_m, range_m)
+def extend_view(monitor: Record, sighting: Record) -> None:
+    """Record that the pole sees the category of sighting as far as it, with any sensor."""
+    index = find_bearing_bin(sighting.direction.real, sighting.direction.imag)
+    range_m = sighting.range_m + _RANGE_MARGIN_M
+    # A pole that detects a pedestrian also detects larger users there, but not the reverse.
+    for category in range(sighting.category, CATEGORY_COUNT):
+        seen_m = monitor.seen_ranges_m[category, index]
+        monitor.seen_ranges_m[category, index] = max(seen_m, range_m)
 
 
 @internal_kernel
@@ -76,9 +75,9 @@ def compute_visibility(monitor: Record, index: int) -> float:
 
 
 @internal_kernel
-def publish_visibilities(monitor: Record, pole: Record, survey_rotation: complex) -> None:
+def publish_visibilities(monitor: Record, pole: Record) -> None:
     """Set pole.visibilities, whose bins are in sector axes."""
     for index in range(BEARING_BIN_COUNT):
-        direction = _BIN_DIRECTIONS[index] * survey_rotation
+        direction = _BIN_DIRECTIONS[index] * monitor.survey_rotation
         source = find_bearing_bin(direction.real, direction.imag)
         pole.visibilities[index] = compute_visibility(monitor, source)

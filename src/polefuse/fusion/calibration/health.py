@@ -3,6 +3,7 @@
 The absence of agreement proves nothing, since the road may be empty or the budget small. A pole is
 inconsistent only if its uploads keep lacking objects that two other poles agree on,
 in many directions in which it should see them, and no pole agrees with most of its own.
+A pole that has never agreed may watch another street, or other lanes within the same view.
 """
 
 import cmath
@@ -10,8 +11,15 @@ from typing import Final
 
 from polefuse.fusion.calibration.agreement import EVEN_RATIO, get_pair
 from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibility, is_in_view
-from polefuse.fusion.calibration.matching import get_category, get_origin, get_position
-from polefuse.fusion.calibration.state import HEADING, MOVED_EVIDENCE
+from polefuse.fusion.calibration.knocks import is_random
+from polefuse.fusion.calibration.matching import (
+    get_category,
+    get_origin,
+    get_position,
+    measure_speed,
+)
+from polefuse.fusion.calibration.sighting_log import is_on_path
+from polefuse.fusion.calibration.state import HEADING, LOG_LENGTH, MOVED_EVIDENCE
 from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
@@ -30,6 +38,11 @@ _RECOVERED_EVIDENCE: Final = 1.0
 _CENTRE_RADIUS_M: Final = 13.0
 _FACING_COSINE: Final = 0.7
 _MIN_SEPARATE_SHARE: Final = 0.25  # of a pole's sightings, outside the views of all others
+# A pole with this many logged points has paths. A cumulative sum gains the seconds for which it
+# lacks a moving object on them, and loses a share of those for which it lacks one elsewhere.
+_MIN_PATH_POINT_COUNT: Final = 32
+_OFF_PATH_SHARE: Final = 0.1
+_PATH_EVIDENCE: Final = 2.0
 INITIAL_DETECTION_RATE: Final = 0.6
 _RATE_GAIN: Final = 0.0002
 _FULL_EXPOSURE_ROWS: Final = 16
@@ -60,13 +73,14 @@ def _count_misses(
     group: Record,
     sector: Record,
     monitor: Record,
+    points: RecordArray,
     member: int,
     trusted_mask: int,
     elapsed_s: float,
 ) -> tuple[float, float]:
     """Count the objects of two other poles that member lacks, for a time of elapsed_s.
 
-    Return the numbers that it has and lacks.
+    points is its sighting log. Return the numbers that it has and lacks.
     """
     origin_m = get_origin(group, group.estimate.errors, member)
     rotation = cmath.rect(1.0, -group.estimate.errors[member, HEADING])
@@ -78,12 +92,17 @@ def _count_misses(
     row_count = scene.starts[member + 1] - scene.starts[member]
     matched_count, contradicted_count, separate_count = _classify_rows(scene, member)
     is_empty, is_contradicted = row_count == 0, 2 * contradicted_count > row_count
-    # Such a pole may watch another street, or is one of several that are wrong or right together.
-    is_exempt = separate_count > _MIN_SEPARATE_SHARE * row_count
-    verified_mask = _find_verified_members(group, member)
-    is_exempt &= not verified_mask and group.movement_log_odds[member] <= MOVED_EVIDENCE
-    is_exempt &= not (monitor.is_inconsistent and contradicted_count > separate_count)
-    is_exempt |= 2 * matched_count > row_count
+    verified_mask, is_matched = _find_verified_members(group, member), 2 * matched_count > row_count
+    is_unrelated = not verified_mask and group.movement_log_odds[member] <= MOVED_EVIDENCE
+    is_unrelated &= not (is_matched or monitor.is_inconsistent or is_random(monitor))
+    # Views by bearing and range cannot resolve a detector that is masked to some lanes.
+    has_other_lanes = (
+        len(points) >= _MIN_PATH_POINT_COUNT and monitor.path_evidence < _PATH_EVIDENCE
+    )
+    is_exempt = is_unrelated and (
+        has_other_lanes or separate_count > _MIN_SEPARATE_SHARE * row_count
+    )
+    is_exempt |= is_matched
     for row in range(scene.starts[group.member_count]):
         offset_m = (get_position(scene, row) - origin_m) * rotation
         witnesses = scene.witness_masks[row] & witness_mask
@@ -104,6 +123,13 @@ def _count_misses(
         is_unconfirmed = scene.existence[row] < _MIN_EXISTENCE and trusted_mask & own_bit
         if is_unconfirmed or offset_m.real**2 + offset_m.imag**2 > _MAX_RANGE_M**2:
             continue
+        if is_unrelated and measure_speed(scene, row) > 0:
+            velocity_m_s = complex(scene.vx_m_s[row], scene.vy_m_s[row]) * rotation
+            gain = (
+                (1 - match) * is_on_path(points, offset_m, velocity_m_s) - _OFF_PATH_SHARE - match
+            )
+            evidence = monitor.path_evidence + gain * elapsed_s
+            monitor.path_evidence = min(max(evidence, 0.0), 2 * _PATH_EVIDENCE)
         index = find_bearing_bin(offset_m.real, offset_m.imag)
         is_expected = compute_visibility(monitor, index) > 0.6
         is_in_range = is_in_view(monitor, offset_m, get_category(scene, row))
@@ -151,6 +177,7 @@ def check_members(
     group: Record,
     sector: Record,
     monitors: RecordArray,
+    logs: RecordArray,
     trusted_mask: int,
     elapsed_s: float,
 ) -> None:
@@ -166,8 +193,9 @@ def check_members(
         matched_row_count = _classify_rows(scene, member)[0]
         # A partial upload lacks objects by design. It counts as far as its own tokens are wrong.
         exposure = 1.0 if monitor.is_complete else (row_count - matched_row_count) / full_count
+        points = logs[group.pole_rows[member], : min(monitor.log_count, LOG_LENGTH)]
         match_count, miss_count = _count_misses(
-            scene, group, sector, monitor, member, trusted_mask, exposure * elapsed_s
+            scene, group, sector, monitor, points, member, trusted_mask, exposure * elapsed_s
         )
         match_count = match_count if monitor.is_complete else matched_row_count
         _update_consistency(monitor, match_count, miss_count, elapsed_s)

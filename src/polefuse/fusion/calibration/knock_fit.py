@@ -10,10 +10,12 @@ import math
 from typing import Final, NamedTuple
 
 from polefuse.constants import FRAME_PERIOD_S
-from polefuse.fusion.calibration.matching import RESIDUAL_ERROR_M2, compute_ratio
+from polefuse.fusion.calibration.matching import RESIDUAL_ERROR_M2, compute_ratio, measure_length
 from polefuse.fusion.geometry import rotate_covariance
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.arrays import load_vector, store_vector
+from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, get_lane_indices, pack_mask
 
 _MAX_RATIO: Final = 40.0
 _GATE_M: Final = 5.0
@@ -67,59 +69,79 @@ def _measure_interval(trial: Record, sighting: Record) -> float:
 
 
 @internal_kernel
-def _compute_covariance(
-    sighting: Record, landmark: Record, direction: complex, interval_s: float
-) -> tuple[float, float, float]:
-    """Return xx, xy and yy of the offset of a landmark from a sighting in direction."""
-    acceleration_m_s2 = max(_PEDESTRIAN_M_S2, _VEHICLE_M_S2 * landmark.vehicle_probability)
-    lateral_m2_s4 = _YAW_RATE_RAD_S**2 * (
-        landmark.velocity_m_s.real**2 + landmark.velocity_m_s.imag**2
-    )
-    square_s2, axis = interval_s**2, landmark.axis
-    along_m2 = square_s2 * (landmark.along_m2_s2 + square_s2 / 4 * acceleration_m_s2**2)
-    across_m2 = square_s2 * (landmark.across_m2_s2 + square_s2 / 4 * lateral_m2_s4)
-    xx, xy, yy = rotate_covariance(
-        landmark.along_m2 + along_m2, 0.0, landmark.across_m2 + across_m2, axis.real, axis.imag
-    )
-    own = rotate_covariance(
+def _predict_landmark(block: Record, lane: int, interval_s: float) -> tuple[complex, complex]:
+    """Return the position of a landmark after interval_s, and its velocity."""
+    velocity_m_s = complex(block.vx_m_s[lane], block.vy_m_s[lane])
+    return complex(block.x_m[lane], block.y_m[lane]) + interval_s * velocity_m_s, velocity_m_s
+
+
+@internal_kernel
+def _rate_block(
+    trial: Record,
+    start: int,
+    sighting: Record,
+    position_m: complex,
+    direction: complex,
+    interval_s: float,
+) -> int:
+    """Write the ratios and precisions of the landmarks from start. Return the near ones' bits."""
+    block = trial.landmarks[start // LANE_COUNT]
+    vx, vy = load_vector(block.vx_m_s, 0), load_vector(block.vy_m_s, 0)
+    x_m = load_vector(block.x_m, 0) + vx * interval_s - position_m.real
+    y_m = load_vector(block.y_m, 0) + vy * interval_s - position_m.imag
+    is_near = (x_m**2 + y_m**2 <= _GATE_M**2) & (start + get_lane_indices() < trial.landmark_count)
+    lanes = pack_mask(is_near)
+    if not lanes:
+        return 0
+    own, other = sighting.vehicle_probability, load_vector(block.vehicle_probability, 0)
+    square_s2, acceleration_m_s2 = interval_s**2, max(_VEHICLE_M_S2 * other, _PEDESTRIAN_M_S2)
+    along_m2_s2 = load_vector(block.along_m2_s2, 0) + square_s2 / 4 * acceleration_m_s2**2
+    across_m2_s2 = square_s2 / 4 * _YAW_RATE_RAD_S**2 * (vx**2 + vy**2)
+    across_m2_s2 += load_vector(block.across_m2_s2, 0)
+    along_m2 = load_vector(block.along_m2, 0) + square_s2 * along_m2_s2 + RESIDUAL_ERROR_M2
+    across_m2 = load_vector(block.across_m2, 0) + square_s2 * across_m2_s2 + RESIDUAL_ERROR_M2
+    axis = load_vector(block.cosine, 0), load_vector(block.sine, 0)
+    xx, xy, yy = rotate_covariance(along_m2, 0.0, across_m2, *axis)
+    noise = rotate_covariance(
         sighting.radial_m2, 0.0, sighting.tangential_m2, direction.real, direction.imag
     )
-    return xx + own[0] + RESIDUAL_ERROR_M2, xy + own[1], yy + own[2] + RESIDUAL_ERROR_M2
+    xx, xy, yy = xx + noise[0], xy + noise[1], yy + noise[2]
+    class_ratio = 0.05 + 0.6 * (own * other + (1 - own) * (1 - other))
+    store_vector(trial.block_ratios, 0, class_ratio * compute_ratio(x_m, y_m, xx, xy, yy))
+    store_vector(trial.block_precisions, 0, 2 / (xx + yy))
+    return int(lanes)
 
 
 @kernel
 def score_motion(trial: Record, start: int, motion: Motion) -> float:
     """Return the score of the sightings from index start on, and set their trial.matches."""
-    rotation, score = cmath.rect(1.0, motion.turn_rad), 0.0
+    rotation, likelihood = cmath.rect(1.0, motion.turn_rad) if motion.turn_rad else 1 + 0j, 1.0
     other_mask = trial.alive_mask & ~trial.index_mask
     for index in range(start, trial.sighting_count):
         sighting, match, best_ratio = trial.sightings[index], trial.matches[index], 0.0
         position_m = motion.shift_m + rotation * _get_source(sighting)
         interval_s = _measure_interval(trial, sighting) - motion.lag_s
-        for landmark in trial.landmarks[: trial.landmark_count]:
-            offset_m = landmark.position_m + landmark.velocity_m_s * interval_s - position_m
-            if offset_m.real**2 + offset_m.imag**2 > _GATE_M**2:
-                continue
-            direction = rotation * sighting.direction
-            xx, xy, yy = _compute_covariance(sighting, landmark, direction, interval_s)
-            own, other = sighting.vehicle_probability, landmark.vehicle_probability
-            ratio = compute_ratio(offset_m.real, offset_m.imag, xx, xy, yy)
-            ratio *= 0.05 + 0.6 * (own * other + (1 - own) * (1 - other))
-            if landmark.token_index == sighting.token_index:
-                ratio *= _SAME_INDEX_WEIGHT
-            elif other_mask >> landmark.token_index & 1:
-                ratio *= _OTHER_CANDIDATE_WEIGHT
-            if ratio > best_ratio:
-                best_ratio, match.target_m, match.precision = (
-                    ratio,
-                    position_m + offset_m,
-                    2 / (xx + yy),
+        direction = rotation * sighting.direction
+        for first in range(0, trial.landmark_count, LANE_COUNT):
+            lanes = _rate_block(trial, first, sighting, position_m, direction, interval_s)
+            block = trial.landmarks[first // LANE_COUNT]
+            while lanes:
+                lane, lanes = find_lowest_bit(lanes), lanes & lanes - 1
+                ratio, token_index = (
+                    float(trial.block_ratios[lane]),
+                    block.token_indices[lane],
                 )
-                match.velocity_m_s = landmark.velocity_m_s
+                if token_index == sighting.token_index:
+                    ratio *= _SAME_INDEX_WEIGHT
+                elif other_mask >> token_index & 1:
+                    ratio *= _OTHER_CANDIDATE_WEIGHT
+                if ratio > best_ratio:
+                    best_ratio, match.precision = ratio, trial.block_precisions[lane]
+                    match.target_m, match.velocity_m_s = _predict_landmark(block, lane, interval_s)
         term = (1 - trial.novel_share) * best_ratio / (1 + best_ratio / _MAX_RATIO)
         match.ratio, match.probability = best_ratio, term / (trial.novel_share + term)
-        score += math.log(trial.novel_share + term)
-    return score
+        likelihood *= trial.novel_share + term
+    return math.log(likelihood)
 
 
 @internal_kernel
@@ -127,7 +149,7 @@ def _compute_cost(shift_m: complex, turn_rad: float, lag_s: float) -> float:
     """Return the negative log-prior, which is infinite for a motion that is no knock."""
     if shift_m:
         cost = _SHIFT_COST + (turn_rad != 0)
-        is_knock = _MIN_SHIFT_M < abs(shift_m) < _MAX_SHIFT_M
+        is_knock = _MIN_SHIFT_M < measure_length(shift_m) < _MAX_SHIFT_M
     elif lag_s:
         cost, is_knock = _LAG_COST, _MIN_LAG_S < lag_s < _MAX_LAG_S
     else:
@@ -168,7 +190,7 @@ def _solve_motions(trial: Record) -> tuple[Motion, Motion, Motion, Motion]:
     both_rad = cmath.phase(moment - target_sum * source_sum.conjugate() / total)
     return (
         Motion(0j, turn_rad, 0.0, inertia * turn_rad**2 / 2),
-        Motion(shift_m, 0.0, 0.0, total * abs(shift_m) ** 2 / 2),
+        Motion(shift_m, 0.0, 0.0, total * measure_length(shift_m) ** 2 / 2),
         Motion((target_sum - source_sum * cmath.rect(1.0, both_rad)) / total, both_rad, 0.0, 0.0),
         Motion(0j, 0.0, travel / speed_sum, max(travel, 0.0) ** 2 / speed_sum / 2),
     )
@@ -204,18 +226,22 @@ def fit_motion(trial: Record) -> Motion:
     turn = shift = lag = best = Motion(0j, 0.0, 0.0, -math.inf)
     for index, sighting in enumerate(trial.sightings[: trial.sighting_count]):
         source_m, interval_s = _get_source(sighting), _measure_interval(trial, sighting)
-        for landmark in trial.landmarks[: trial.landmark_count * (source_mask >> index & 1)]:
-            if abs(landmark.vehicle_probability - sighting.vehicle_probability) > _MAX_CLASS_CHANGE:
+        for row in range(trial.landmark_count * (source_mask >> index & 1)):
+            block, lane = trial.landmarks[row // LANE_COUNT], row % LANE_COUNT
+            if (
+                abs(block.vehicle_probability[lane] - sighting.vehicle_probability)
+                > _MAX_CLASS_CHANGE
+            ):
                 continue
-            target_m = complex(landmark.position_m + landmark.velocity_m_s * interval_s)
+            target_m, velocity_m_s = _predict_landmark(block, lane, interval_s)
             shift = _try_motion(trial, shift, target_m - source_m, 0.0, 0.0)
-            if abs(abs(target_m) - sighting.range_m) < _TOLERANCE_M:
-                turn = _try_motion(
-                    trial, turn, 0j, cmath.phase(target_m * source_m.conjugate()), 0.0
-                )
-            delay_s = (target_m - source_m) / (landmark.velocity_m_s + 1e-3)
-            if abs(delay_s.imag * landmark.velocity_m_s) < _TOLERANCE_M:
-                lag = _try_motion(trial, lag, 0j, 0.0, delay_s.real)
+            if abs(measure_length(target_m) - sighting.range_m) < _TOLERANCE_M:
+                turn_rad = cmath.phase(target_m * source_m.conjugate())
+                turn = _try_motion(trial, turn, 0j, turn_rad, 0.0)
+            speed_m_s = measure_length(velocity_m_s) + 1e-3
+            offset_m = (target_m - source_m) * velocity_m_s.conjugate() * (1 / speed_m_s)
+            if abs(offset_m.imag) < _TOLERANCE_M:
+                lag = _try_motion(trial, lag, 0j, 0.0, offset_m.real / speed_m_s)
     for motion in (turn, shift, lag):
         for _ in range(_REFINEMENT_COUNT * (motion.score > -math.inf)):
             score_motion(trial, 0, motion)

@@ -29,16 +29,12 @@ from polefuse.fusion.calibration.state import (
     X,
     Y,
 )
-from polefuse.fusion.calibration.witnesses import (
-    WITNESS_GAIN,
-    PoseErrors,
-    check_repair,
-    measure_gain,
-)
+from polefuse.fusion.calibration.witnesses import WITNESS_GAIN, PoseErrors, measure_gain
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.reference import Reference
+from polefuse.simd.arrays import prefetch_rows
+from polefuse.simd.vectors import LANE_COUNT
 
 # A motion is applied from these log-odds. The pole's own view must give _MIN_OWN_EVIDENCE, after
 # the cost of the motion. Trials of healthy poles stay below about 4.
@@ -55,7 +51,11 @@ _MAX_CONFIRMATION: Final = 8.0
 _MAX_REFUTATION: Final = 12.0
 # Recent knocks in the sector, as in a storm, make another one more probable.
 _MAX_STORM_LOG_ODDS: Final = 3.5
-_STORM_RETENTION: Final = 0.998  # of sector.knock_count, per frame
+# So do those of its own intersection, whose corrected poles then refute a false one.
+_NEIGHBOUR_LOG_ODDS: Final = 2.9  # below the cost of any motion
+_NEIGHBOUR_FRAMES: Final = 50
+_CLEAR_GAIN: Final = 2 * WITNESS_GAIN  # below it, those log-odds keep a trial but decide nothing
+STORM_RETENTION: Final = 0.998  # of sector.knock_count, per frame
 _MAX_TRIAL_FRAMES: Final = 25  # after a longer time, the traffic has moved unpredictably
 # A large motion is expected to gain by how far a trial scores below this share of the usual score.
 _USUAL_SHARE: Final = 0.8
@@ -105,6 +105,16 @@ def _compute_errors(trial: Record, motion: Motion) -> PoseErrors:
 
 
 @internal_kernel
+def _compute_prior(state: CalibrationState, group: Record, member: int) -> float:
+    """Return the log-odds that recent knocks of the group's other poles add to one of member."""
+    has_knock = False
+    for other, row in enumerate(group.pole_rows[: group.member_count]):
+        age_frames = state.scene[0].frame - state.monitors[row].knock_frame
+        has_knock |= other != member and age_frames < _NEIGHBOUR_FRAMES
+    return _NEIGHBOUR_LOG_ODDS * has_knock
+
+
+@internal_kernel
 def _weigh_motion(
     state: CalibrationState, group: Record, member: int, trial: Record, motion: Motion
 ) -> float:
@@ -114,12 +124,15 @@ def _weigh_motion(
         return -math.inf
     gain = measure_gain(state, group, member, trial.frame + 1, _compute_errors(trial, motion))
     confirmation = max(min(gain, _CONFIRMATION_SHARE * gain, _MAX_CONFIRMATION), -_MAX_REFUTATION)
+    own = trial.evidence - (gain < _CLEAR_GAIN) * _compute_prior(state, group, member)
+    if own < _MIN_OWN_EVIDENCE:
+        return -math.inf
     if motion.lag_s:  # Vehicles that brake together resemble a lag, so it needs a witness.
-        return float(trial.evidence + confirmation) if gain >= WITNESS_GAIN else -math.inf
+        return float(own + confirmation) if gain >= WITNESS_GAIN else -math.inf
     if confirmation < _MAX_CONFIRMATION and may_be_traffic(trial, motion):
         return -math.inf
     storm = min(math.log(max(1.0, state.sector[0].knock_count ** 2)), _MAX_STORM_LOG_ODDS)
-    evidence = trial.evidence + confirmation + min(storm, 2 * (trial.evidence - _MIN_OWN_EVIDENCE))
+    evidence = own + confirmation + min(storm, 2 * (own - _MIN_OWN_EVIDENCE))
     if evidence > MOVED_EVIDENCE:  # A disagreement is then more readily attributed to this pole.
         log_odds = max(group.movement_log_odds[member], evidence)
         group.movement_log_odds[member] = min(log_odds, _MAX_EVIDENCE)
@@ -133,6 +146,7 @@ def _test_motion(state: CalibrationState, group: Record, member: int, trial: Rec
     motion = fit_motion(trial)
     trial.score = score_motion(trial, 0, _NO_MOTION)
     trial.evidence = max(motion.score - max(trial.score, 0.0), -_TYPICAL_COST)
+    trial.evidence += _compute_prior(state, group, member)
     if _weigh_motion(state, group, member, trial, motion) < _CORRECTION_EVIDENCE:
         score_motion(trial, 0, _NO_MOTION)  # It restores trial.matches.
         return False
@@ -162,9 +176,7 @@ def _discard_history(state: CalibrationState, row: int, last_frame: int) -> None
     for sighting in sightings[: monitor.sighting_count]:
         sightings[count] = sighting
         count += sighting.frame > last_frame
-    monitor.sighting_count = count
-    for track in state.tracks[row]:
-        track.frame = 0
+    monitor.sighting_count, monitor.track_mask = count, 0
     for trial in state.trials[row]:
         trial.frame = 0
 
@@ -175,12 +187,15 @@ def _advance_trial(state: CalibrationState, group: Record, member: int, trial: R
     row, frame = group.pole_rows[member], state.scene[0].frame
     monitor = state.monitors[row]
     is_established = monitor.usual_count >= _MIN_USUAL_COUNT
-    is_established &= monitor.usual_match_rate > _MIN_MATCH_RATE
+    prior = _compute_prior(state, group, member)
+    # The rate includes the sightings since a knock, which is probable if prior is not 0.
+    is_established &= monitor.usual_match_rate > _MIN_MATCH_RATE or prior > 0
     is_extended = _extend_trial(trial, monitor, state.sightings[row], frame)
     # The other poles may confirm a motion later.
     if is_extended or trial.evidence > _MIN_OWN_EVIDENCE:
         deficit = _USUAL_SHARE * max(monitor.usual_score, 1.0) * trial.sighting_count - trial.score
         predicted = max(predict_gain(trial), deficit - _TYPICAL_COST)
+        predicted += prior
         trial.evidence = predicted - trial.fit_deficit
         if is_established and trial.evidence > _MIN_OWN_EVIDENCE:
             if _test_motion(state, group, member, trial):
@@ -192,40 +207,47 @@ def _advance_trial(state: CalibrationState, group: Record, member: int, trial: R
 
 
 @internal_kernel
-def _run_trials(
+def prefetch_trials(state: CalibrationState, row: int, token_count: int) -> None:
+    """Start loading what run_trials usually needs for the pole in row."""
+    trial = state.trials[row, 0]
+    prefetch_rows(trial.errors, 0, 1)
+    prefetch_rows(trial.landmarks, 0, token_count // LANE_COUNT + 1)
+    prefetch_rows(trial.sightings, 0, token_count)
+    prefetch_rows(trial.matches, 0, token_count)
+    prefetch_rows(state.tracks[row], 0, 2 * token_count)
+
+
+@kernel
+def run_trials(
     state: CalibrationState, group: Record, member: int, pole: Record, slots: RecordArray
-) -> None:
-    """Advance the pole's trials, and replace the weakest by one that starts at scene.frame."""
-    row, frame = group.pole_rows[member], state.scene[0].frame
-    monitor, weakest = state.monitors[row], state.trials[row, 0]
+) -> bool:
+    """Advance the pole's trials, and replace the weakest by one that starts at scene.frame.
+
+    Return whether a motion was found, or may be confirmed by the next uploads.
+    """
+    row, frame, is_suspect = group.pole_rows[member], state.scene[0].frame, False
+    monitor, weakest, tracks = state.monitors[row], state.trials[row, 0], state.tracks[row]
     for trial in state.trials[row]:
         trial.frame *= frame - trial.frame <= _MAX_TRIAL_FRAMES
         if trial.frame and _advance_trial(state, group, member, trial):
             _discard_history(state, row, trial.frame)
-            group.resume_frame, group.is_changed = 0, True
-            return
-        if (trial.frame > 0, trial.evidence) < (weakest.frame > 0, weakest.evidence):
+            group.is_changed = True
+            return True
+        is_suspect |= trial.frame > 0 and trial.evidence > _MIN_OWN_EVIDENCE
+        if weakest.frame and (not trial.frame or trial.evidence < weakest.evidence):
             weakest = trial
     for sighting in state.sightings[row, : monitor.sighting_count]:
         if sighting.frame == frame:
-            record_offset(state.tracks[row], sighting, pole, slots)
-    capture_landmarks(weakest, state.tracks[row], pole, slots, frame)
+            record_offset(monitor, tracks[sighting.token_index], sighting, pole, slots)
+    capture_landmarks(weakest, monitor, tracks, pole, slots)
     monitor.trial_frame, weakest.fit_deficit, weakest.evidence = frame, 0.0, -_TYPICAL_COST
     weakest.novel_share = min(max(1 - monitor.usual_match_rate, _MIN_NOVEL_SHARE), _MAX_NOVEL_SHARE)
     for column in range(LATENCY + 1):
         weakest.errors[column] = group.estimate.errors[member, column]
+    return is_suspect
 
 
-@kernel
-def detect_knocks(reference: Reference, frame: int, fusion: Reference) -> None:
-    """Test each pole with sightings of frame for a jump, or for a repair if it is excluded."""
-    state, poles, slots = reference.value, fusion.value.poles, fusion.value.table.slots
-    sector, state.scene[0].frame = state.sector[0], frame
-    sector.knock_count *= _STORM_RETENTION * (sector.knock_count > 0.1)
-    for group in state.groups:
-        for member, row in enumerate(group.pole_rows[: group.member_count]):
-            monitor = state.monitors[row]
-            if monitor.upload_frame == frame and poles[row].weight > 0:
-                _run_trials(state, group, member, poles[row], slots)
-            elif monitor.upload_frame == frame and monitor.is_rejected:
-                check_repair(state, group, member)
+@internal_kernel
+def is_random(monitor: Record) -> bool:
+    """Return whether few of the pole's sightings continue one of its earlier ones."""
+    return bool(monitor.usual_count == _USUAL_MEMORY and monitor.usual_match_rate < _MIN_MATCH_RATE)

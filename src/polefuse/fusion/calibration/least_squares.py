@@ -51,6 +51,9 @@ _REMOUNTED_M: Final = 1.8
 _MIN_DAMPING_SHARE: Final = 0.2
 _MIN_LATENCY_DAMPING_SHARE: Final = 0.02  # for a gross latency, which pedestrians show only weakly
 _SURFACE_DAMPING_SHARE: Final = 0.1  # Otherwise the range offset would explain a surface at first.
+# Beyond this, a heading error is gross. The wide prior would turn the whole group against it.
+_TURNED_RAD: Final = math.radians(3.5)
+_TURNED_LOG_ODDS: Final = 4.0
 _HALVING_LOG_ODDS: Final = 8.0  # the evidence of a movement that halves _REMOUNTED_M
 # After a longer step, the past pairs were probably mismatched, so the initial updates are repeated.
 _MAX_SETTLED_STEP_M: Final = 0.2
@@ -142,7 +145,10 @@ def _add_prior(system: Record, group: Record, estimate: Record, column: int) -> 
     for member in range(group.member_count):
         deviation = measure_deviation(group, errors, member, column)
         # A pole that has only turned keeps the prior of its position.
-        log_odds = group.movement_log_odds[member] * (column == HEADING)
+        log_odds = max(
+            group.movement_log_odds[member], _TURNED_LOG_ODDS * (abs(deviation) > _TURNED_RAD)
+        )
+        log_odds *= column == HEADING
         precision = evaluate_prior(deviation, member, column, log_odds)[1]
         damping = _DAMPING / USUAL_SIGMAS[column] ** 2
         if column == LATENCY:

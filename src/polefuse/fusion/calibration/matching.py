@@ -43,6 +43,18 @@ INDEPENDENT_REST_S: Final = 30.0
 
 
 @internal_kernel
+def measure_square(value: complex) -> float:
+    """Return the squared length of value."""
+    return value.real**2 + value.imag**2
+
+
+@internal_kernel
+def measure_length(value: complex) -> float:
+    """Return abs(value), without the slow protection of hypot against overflow."""
+    return math.sqrt(measure_square(value))
+
+
+@internal_kernel
 def get_origin(group: Record, errors: Errors, member: int) -> complex:
     """Return the position of member's pole under errors."""
     return complex(group.origins_m[member] + complex(errors[member, X], errors[member, Y]))

@@ -1,6 +1,7 @@
 """The calibration of one sector's poles, as fusion and the server use it."""
 
 import math
+import mmap
 from collections.abc import Mapping
 from typing import Any, Final
 
@@ -12,13 +13,11 @@ from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.calibration.agreement import INITIAL_MATCH_RATE
 from polefuse.fusion.calibration.applied_poses import apply_estimates
-from polefuse.fusion.calibration.collection import collect_sightings
-from polefuse.fusion.calibration.comparison import COMPARISON_PERIOD_FRAMES, compare_groups
+from polefuse.fusion.calibration.collection import MIN_COVERAGE
+from polefuse.fusion.calibration.comparison import COMPARISON_PERIOD_FRAMES, observe_groups
 from polefuse.fusion.calibration.health import INITIAL_DETECTION_RATE
-from polefuse.fusion.calibration.knocks import detect_knocks
 from polefuse.fusion.calibration.priors import read_pole_priors
 from polefuse.fusion.calibration.proposals.monitor import ProposalMonitor
-from polefuse.fusion.calibration.proposals.point_kernels import compile_point_kernels
 from polefuse.fusion.calibration.snapshot import SnapshotCodec
 from polefuse.fusion.calibration.state import (
     ERROR_COUNT,
@@ -47,7 +46,6 @@ from polefuse.simd.reference import Reference, create_reference
 MISALIGNED_RAD: Final = math.radians(2.5)
 MISALIGNED_M: Final = 1.5
 STALE_S: Final = 0.12
-_MIN_COVERAGE: Final = 0.9
 
 
 class SectorCalibration:
@@ -83,6 +81,9 @@ class SectorCalibration:
         groups["estimate"]["errors"] = groups["priors"]
         groups["period"] = COMPARISON_PERIOD_FRAMES
         groups["pairs"]["match_rates"] = INITIAL_MATCH_RATE
+        # Anonymous pages take no memory until they are written, which a standby never does.
+        log_bytes = layout.pole_count * LOG_LENGTH * POINT_DTYPE.itemsize
+        log_memory = mmap.mmap(-1, log_bytes, mmap.MAP_PRIVATE)
         self._state = CalibrationState(
             sector=np.zeros(1, SECTOR_DTYPE),
             groups=groups,
@@ -90,7 +91,7 @@ class SectorCalibration:
             sightings=np.zeros((layout.pole_count, TOKENS_PER_POLE), SIGHTING_DTYPE),
             tracks=np.zeros((layout.pole_count, TOKENS_PER_POLE), TRACK_DTYPE),
             trials=np.zeros((layout.pole_count, TRIALS_PER_POLE), TRIAL_DTYPE),
-            logs=np.zeros((layout.pole_count, LOG_LENGTH), POINT_DTYPE),
+            logs=np.frombuffer(log_memory, POINT_DTYPE).reshape(-1, LOG_LENGTH),
             variance_priors=prior_values[:, ERROR_COUNT].copy(),
             scene=np.zeros(1, SCENE_DTYPE),
         )
@@ -100,23 +101,23 @@ class SectorCalibration:
         self._reference = create_reference(self._state)
         self._codec = SnapshotCodec(self._state, layout, members)
         self._faults, self._fault_revision = b"", 0
-        self.monitor = ProposalMonitor(self._state, self._apply_groups)
+        self.monitor = ProposalMonitor(self._state, self._reference, self._apply_groups)
         self._apply_groups(list(range(len(groups))))
-        compile_point_kernels()
+
+    def list_working_arrays(self) -> list[RecordArray]:
+        """Return the large arrays that the first frames write."""
+        state = self._state
+        return [state.groups, state.sightings, state.tracks, state.trials]
 
     def record_coverage(self, frame: int, coverage: Coverage) -> None:
         """Record which poles would have sent any new candidate of a working sensor in frame."""
-        self._state.monitors["covered_frame"][coverage.new_candidates > _MIN_COVERAGE] = frame
+        self._state.monitors["covered_frame"][coverage.new_candidates > MIN_COVERAGE] = frame
 
     def observe_frame(self, frame: int, coverage: Coverage) -> None:
         """Learn from the tokens of frame, once they are fused."""
         self._frame = frame
-        self.record_coverage(frame, coverage)
-        arguments = self._reference, frame, self._fusion
-        collect_sightings(*arguments, coverage)
-        detect_knocks(*arguments)
-        compare_groups(*arguments)
-        self.monitor.start_frame(frame, has_work=apply_estimates(*arguments))
+        has_work = observe_groups(self._reference, frame, self._fusion, *coverage)
+        self.monitor.start_frame(frame, has_work)
 
     def get_health(self) -> PoleHealth:
         """Return each pole's faults, and its estimated errors beyond the accepted values."""
@@ -183,8 +184,5 @@ class SectorCalibration:
         self._apply_groups(self._codec.restore_state(snapshot))
 
     def _apply_groups(self, group_rows: list[int]) -> None:
-        groups = self._state.groups
-        groups["is_changed"][group_rows] = True
-        # The visibilities are written only after a refinement.
-        groups["updated_frame"][group_rows] = groups["compared_frame"][group_rows]
+        self._state.groups["is_changed"][group_rows] = True
         apply_estimates(self._reference, self._frame, self._fusion)

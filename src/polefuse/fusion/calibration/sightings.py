@@ -4,11 +4,10 @@ At a small budget two poles rarely send the same object in the same frame, so a 
 the pole sends its slot again or MAX_SIGHTING_AGE_FRAMES have passed.
 """
 
-import cmath
 from typing import Final
 
 from polefuse.constants import BUS, CYCLIST, PEDESTRIAN
-from polefuse.fusion.calibration.field_of_view import add_detection
+from polefuse.fusion.calibration.field_of_view import add_detection, extend_view
 from polefuse.fusion.calibration.state import (
     CYCLIST_CATEGORY,
     PEDESTRIAN_CATEGORY,
@@ -27,12 +26,6 @@ _UNKNOWN_PEDESTRIAN_M2_S2: Final = 2.0
 _MIN_VELOCITY_M2_S2: Final = 0.1
 _NOMINAL_VEHICLE_SURFACE_M: Final = 1.5
 _NOMINAL_PEDESTRIAN_SURFACE_M: Final = 0.3
-
-
-@internal_kernel
-def get_survey_rotation(pole: Record) -> complex:
-    """Return the factor that removes the pole's estimated heading error from a vector."""
-    return cmath.rect(1.0, pole.configured_heading_rad - pole.heading_rad)
 
 
 @internal_kernel
@@ -76,7 +69,7 @@ def remove_sightings(
     count, slot_mask = 0, 0  # bit i is set if a token's slot_index is i modulo 64
     for token in tokens:
         slot_mask |= 1 << (token.slot_index & 63)
-    for index in range(monitor.sighting_count):
+    for index in range(monitor.sighting_count * (monitor.upload_frame >= first_frame)):
         sighting = sightings[index]
         if sighting.frame < first_frame or (len(tokens) and sighting.slot_index == NO_SLOT):
             continue
@@ -101,7 +94,7 @@ def add_sightings(
 ) -> None:
     """Append the pole's tokens of frame, after fusion has assigned them to slots."""
     count = min(monitor.sighting_count, len(sightings) - len(tokens))
-    rotation = get_survey_rotation(pole)
+    rotation = monitor.survey_rotation
     for token in tokens:
         if token.modality_mask & CAMERA_MASK:
             add_detection(monitor, complex(token.unit_x, token.unit_y) * rotation)
@@ -118,5 +111,6 @@ def add_sightings(
         sighting.object_id = slot.object_id
         if has_slot:
             _describe_slot(sighting, token, slot.estimate, rotation)
+        extend_view(monitor, sighting)
         count += 1
     monitor.sighting_count, monitor.upload_frame = count, frame

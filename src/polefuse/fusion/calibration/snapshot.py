@@ -11,6 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
+from polefuse.fusion.calibration.agreement import PROBABLE_AGREEMENT
+from polefuse.fusion.calibration.comparison import CONVERGED_UPDATE_COUNT
+from polefuse.fusion.calibration.priors import USUAL_SIGMAS
+from polefuse.fusion.calibration.proposals.reconciliation import get_pairs
 from polefuse.fusion.calibration.proposals.views import set_estimated_poses
 from polefuse.fusion.calibration.state import (
     CATEGORY_COUNT,
@@ -22,9 +26,10 @@ from polefuse.fusion.calibration.state import (
     CalibrationState,
 )
 from polefuse.fusion.poles import BEARING_BIN_COUNT
-from polefuse.fusion.slots import RecordArray
+from polefuse.fusion.slots import Record, RecordArray
 
 _FULL_EVIDENCE: Final = 10.0  # the next comparison lowers it to the maximum of each test
+_RESTORED_INFORMATION: Final = 10 / USUAL_SIGMAS**2  # of an estimate of verified poles
 _FAULT_FIELDS: Final = [
     ("knock", "<f4", POSE_COUNT),
     ("road_user_count", "<u2", ()),
@@ -75,6 +80,14 @@ def match_records(
     records = records[source_rows]
     is_finite = all(np.isfinite(records[name]).all() for name in dtype.names or ())
     return (rows, records) if is_finite else None
+
+
+def _settle_group(group: Record) -> None:
+    """Continue a restored estimate, whose initial updates would be costly and less precise."""
+    pairs, estimate = get_pairs(group), group["estimate"]
+    pairs["agreement"][pairs["is_verified"]] = PROBABLE_AGREEMENT
+    size, estimate["update_count"] = len(pairs) * ERROR_COUNT, CONVERGED_UPDATE_COUNT
+    estimate["information"][: size * size : size + 1] = np.tile(_RESTORED_INFORMATION, len(pairs))
 
 
 class SnapshotCodec:
@@ -143,7 +156,16 @@ class SnapshotCodec:
         for name, *_ in _FINE_FIELDS:
             state.monitors[name][rows] = records[name]
         self._restore_records(rows, records)
-        return self._restart_groups(rows)
+        group_rows = self._restart_groups(rows)
+        is_sound = np.zeros(len(self._keys), np.bool_)
+        is_sound[rows] = (records["group_key"] == self._group_keys[rows]) & (
+            records["verified_mask"] > 0
+        )
+        for name in (*FAULT_FLAGS, "knock"):
+            is_sound &= ~state.monitors[name].reshape(len(is_sound), -1).any(axis=1)
+        for group_row in np.setdiff1d(group_rows, self._group_rows[~is_sound]).tolist():
+            _settle_group(state.groups[group_row])
+        return group_rows
 
     def _build_records(self, rows: NDArray[np.int64], dtype: np.dtype[np.void]) -> RecordArray:
         groups, index = self._state.groups, (self._group_rows[rows], self._members[rows])

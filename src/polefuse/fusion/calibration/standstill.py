@@ -7,7 +7,7 @@ healthy pole is never outvoted by frozen neighbours.
 from typing import Final
 
 from polefuse.constants import FRAME_PERIOD_S
-from polefuse.fusion.calibration.sightings import get_survey_rotation
+from polefuse.fusion.calibration.matching import measure_length
 from polefuse.fusion.calibration.state import MAX_FAST_TOKENS
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel
@@ -31,18 +31,21 @@ _RETENTION: Final = 0.95
 def _is_stationary(monitor: Record, offset_m: complex, speed_m_s: float) -> bool:
     for index in range(monitor.fast_count):
         is_same_speed = abs(monitor.fast_speeds_m_s[index] - speed_m_s) < _MAX_SPEED_CHANGE_M_S
-        if is_same_speed and abs(monitor.fast_offsets_m[index] - offset_m) < _MAX_DISTANCE_M:
+        if (
+            is_same_speed
+            and measure_length(monitor.fast_offsets_m[index] - offset_m) < _MAX_DISTANCE_M
+        ):
             return True
     return False
 
 
 @internal_kernel
-def detect_standstill(monitor: Record, pole: Record, tokens: RecordArray, frame: int) -> None:
+def detect_standstill(monitor: Record, tokens: RecordArray, frame: int) -> None:
     """Update monitor.is_frozen from the pole's tokens of frame."""
     interval = frame - monitor.fast_frame
     if interval < _MIN_INTERVAL_FRAMES:
         return
-    rotation, evidence, count = get_survey_rotation(pole), 0.0, 0
+    rotation, evidence, count = monitor.survey_rotation, 0.0, 0
     for token in tokens:
         speed_m_s = token.radial_speed_m_s
         count += abs(speed_m_s) > _MIN_SPEED_M_S

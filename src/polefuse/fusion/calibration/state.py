@@ -59,7 +59,7 @@ SIGHTING_DTYPE: Final = np.dtype(
 # How a pole's sightings with one token index relate to their slot. See landmarks.py.
 TRACK_DTYPE: Final = np.dtype(
     [
-        ("frame", np.int64),  # of the newest sighting, or 0
+        ("frame", np.int64),  # of the newest sighting
         ("offset_m", np.complex64),
         ("slot_index", np.int32),
         ("object_id", np.uint32),
@@ -67,15 +67,16 @@ TRACK_DTYPE: Final = np.dtype(
     ],
     align=True,
 )
+# Columns of LANE_COUNT landmarks. The variances are along and across the axis (cosine, sine).
+_LANDMARK_NAMES: Final = (
+    *("x_m", "y_m", "vx_m_s", "vy_m_s", "cosine", "sine", "vehicle_probability"),
+    *("along_m2", "across_m2", "along_m2_s2", "across_m2_s2"),
+)
 _LANDMARK_DTYPE: Final = np.dtype(
     [
-        *((name, np.complex64) for name in ("position_m", "velocity_m_s", "axis")),
-        # Variances along and across the axis.
-        *((name, np.float32) for name in ("along_m2", "across_m2", "along_m2_s2", "across_m2_s2")),
-        ("vehicle_probability", np.float32),
-        ("token_index", np.int32),
-    ],
-    align=True,
+        *((name, np.float32, LANE_COUNT) for name in _LANDMARK_NAMES),
+        ("token_indices", np.int32, LANE_COUNT),
+    ]
 )
 # The best landmark of a sighting, under the motion that was scored last.
 _MATCH_DTYPE: Final = np.dtype(
@@ -99,7 +100,8 @@ TRIAL_DTYPE: Final = np.dtype(
             np.float64,
         ),  # of the sightings, which have no landmark under the true motion
         ("errors", np.float64, LATENCY + 1),  # the estimate at `frame`
-        ("landmarks", _LANDMARK_DTYPE, TOKENS_PER_POLE),
+        ("landmarks", _LANDMARK_DTYPE, TOKENS_PER_POLE // LANE_COUNT),
+        *((name, np.float32, LANE_COUNT) for name in ("block_ratios", "block_precisions")),
         ("sightings", SIGHTING_DTYPE, _MAX_TRIAL_SIGHTINGS),
         ("matches", _MATCH_DTYPE, _MAX_TRIAL_SIGHTINGS),
     ],
@@ -131,7 +133,10 @@ FAULT_FLAGS: Final = (
 
 MONITOR_DTYPE: Final = np.dtype(
     [
-        *((name, np.int64) for name in ("sighting_count", "upload_frame")),
+        ("sighting_count", np.int64),
+        ("upload_frame", np.int64),  # of its newest sightings
+        ("received_frame", np.int64),  # of its newest tokens, which may have been skipped
+        ("alive_mask", np.int64),  # the unsent token indices that hold their previous candidates
         ("is_complete", np.bool_),  # its newest upload held all of its candidates
         ("covered_frame", np.int64),  # the newest in which it would have sent any new candidate
         ("is_partly_blind", np.bool_),  # in covered_frame, only some of its sensors worked
@@ -140,8 +145,10 @@ MONITOR_DTYPE: Final = np.dtype(
         # By bearing, in the axes that the survey implies. See field_of_view.py.
         *((name, np.float32, BEARING_BIN_COUNT) for name in ("seen_counts", "missed_counts")),
         ("seen_ranges_m", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT)),  # furthest sighting
+        ("survey_rotation", np.complex64),  # removes its applied heading error from a vector
         ("axis", np.complex64),  # the surveyed heading, of unit length
         ("miss_evidence", np.float32, BEARING_BIN_COUNT),  # see health.py
+        ("path_evidence", np.float32),  # that it lacks objects on its own paths
         *((name, np.bool_) for name in (*FAULT_FLAGS, "is_excluded", "is_faulty")),
         ("is_discordant", np.bool_),  # see applied_poses._check_survey
         ("log_count", np.int64),  # of the points that were ever logged
@@ -150,7 +157,7 @@ MONITOR_DTYPE: Final = np.dtype(
         ("knock", np.float64, POSE_COUNT),  # the provisional part of its applied pose
         ("knock_frame", np.int64),
         *((name, np.int64) for name in ("trial_frame", "usual_count")),
-        ("alive_mask", np.int64),  # the unsent token indices that hold their previous candidates
+        ("track_mask", np.int64),  # the token indices that have a track
         *((name, np.float32) for name in ("usual_score", "usual_match_rate")),  # per sighting
         ("repair_evidence", np.float32),  # see witnesses.py
         # See standstill.py.
@@ -182,6 +189,7 @@ PAIR_DTYPE: Final = np.dtype(
         *((name, np.float32, 2) for name in ("suspicions", "match_rates")),
         ("failed_search_count", np.int32),
         ("is_verified", np.bool_),
+        ("is_rising", np.bool_),  # the last comparison added to its suspicion for vehicles
     ],
     align=True,
 )
@@ -189,12 +197,12 @@ PAIR_DTYPE: Final = np.dtype(
 GROUP_DTYPE: Final = np.dtype(
     [
         *((name, np.int64) for name in ("member_count", "compared_frame", "updated_frame")),
-        *((name, np.int64) for name in ("logged_frame", "assessed_frame")),
+        *((name, np.int64) for name in ("logged_frame", "assessed_frame", "verified_frame")),
         ("change_count", np.int64),  # of the abrupt changes of its estimate
         # The group is suspended before resume_frame, and is not suspended before alert_end_frame.
         *((name, np.int64) for name in ("resume_frame", "alert_end_frame")),
-        ("period", np.int64),  # the frames between its comparisons
-        ("is_due", np.bool_),  # in this frame, by its period
+        ("period", np.int64),  # the frames between those in which all its uploads are used
+        ("is_dormant", np.bool_),  # see comparison.py
         ("survey_status", np.uint8),
         ("is_changed", np.bool_),  # since its estimates were applied
         *((name, np.bool_) for name in ("needs_assessment", "needs_search")),
@@ -202,6 +210,7 @@ GROUP_DTYPE: Final = np.dtype(
         ("origins_m", np.complex128, MAX_MEMBERS),  # the surveyed positions
         ("centre_m", np.complex128),
         ("priors", np.float64, ERRORS_SHAPE),  # what the site file and the bundle declare
+        ("assessed_errors", np.float64, ERRORS_SHAPE),  # the estimate at its last assessment
         ("movement_log_odds", np.float64, MAX_MEMBERS),  # that its own view has shown a knock
         ("pairs", PAIR_DTYPE, MAX_MEMBERS**2),  # row-major; see agreement.get_pair
         ("estimate", ESTIMATE_DTYPE),
@@ -221,7 +230,7 @@ SECTOR_DTYPE: Final = np.dtype(
 
 _ROW_NAMES: Final = (
     *("x_m", "y_m", "xx_m2", "xy_m2", "yy_m2", "vx_m_s", "vy_m_s", "velocity_m2_s2"),
-    *("age_s", "vehicle_probability", "existence"),
+    *("age_s", "vehicle_probability", "existence", "novelties"),
 )
 _PADDED_ROWS: Final = MAX_SCENE_ROWS + LANE_COUNT
 

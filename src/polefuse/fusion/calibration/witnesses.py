@@ -58,11 +58,14 @@ def check_repair(state: CalibrationState, group: Record, member: int) -> None:
     monitor, priors = state.monitors[group.pole_rows[member]], group.priors[member]
     x_m, y_m = priors[X] + monitor.knock[X], priors[Y] + monitor.knock[Y]
     accepted = x_m, y_m, priors[HEADING] + monitor.knock[HEADING], priors[LATENCY]
-    gain = measure_gain(state, group, member, state.scene[0].frame, accepted)
+    measure_gain(state, group, member, state.scene[0].frame, accepted)
+    gain, errors = 0.0, group.estimate.errors[member]
+    # In a crowd, a single witness confirms any pose now and then, so all fused ones count.
+    for other, row in enumerate(group.pole_rows[: group.member_count]):
+        gain += state.scene[0].member_gains[other] * (not state.monitors[row].is_excluded)
     evidence = max(monitor.repair_evidence + min(gain, _MAX_REPAIR_GAIN) - _REPAIR_DRIFT, 0.0)
     monitor.repair_evidence = evidence * (evidence < _REPAIR_EVIDENCE)
     if evidence >= _REPAIR_EVIDENCE:
-        errors = group.estimate.errors[member]
         errors[X], errors[Y], errors[HEADING], errors[LATENCY] = accepted
         monitor.log_count = group.assessed_frame = group.resume_frame = 0
         group.is_changed = True

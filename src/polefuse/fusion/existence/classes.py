@@ -11,6 +11,7 @@ import numpy as np
 
 from polefuse.constants import BUS, CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.existence.state import ModelState
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.slots import (
     CLASS_PRIOR,
     LIKELY_LOG_ODDS,
@@ -94,8 +95,8 @@ def get_label(view: Record) -> int:
 
 
 @internal_kernel
-def _get_reliability(view: Record) -> float:
-    return float((view.score_weight > 0) / (1 + math.exp(-_SCORE_SLOPE * view.mean_log_odds)))
+def _compute_reliability(view: Record) -> float:
+    return float(1 / (1 + math.exp(-_SCORE_SLOPE * view.mean_log_odds)))
 
 
 @internal_kernel
@@ -105,26 +106,30 @@ def estimate_class(state: ModelState, slot: Record, index: int, frame: int) -> N
     views, logits = state.views[index, : belief.view_count], estimate.class_probabilities
     best_reliability, radar_total = 1e-6, 0.0
     for view in views:
-        best_reliability = max(best_reliability, _get_reliability(view))
-    for view in views:
-        radar_total += view.sensor_row % SENSORS_PER_POLE * _get_reliability(view)
+        view.reliability = _compute_reliability(view) if view.score_weight > 0 else 0.0
+        best_reliability = max(best_reliability, view.reliability)
+        radar_total += view.sensor_row % SENSORS_PER_POLE * view.reliability
     age_s = count_frames(belief.birth_frame, frame) * FRAME_PERIOD_S
     for class_index in range(CLASS_COUNT):
-        is_seeded = class_index == belief.seed_class_index
+        logits[class_index] = _LOG_PRIOR[class_index]
+    if belief.seed_class_index != NO_CLASS:
         seed_evidence = parameters.class_evidence * math.exp(-age_s / parameters.seed_time_s)
-        logits[class_index] = _LOG_PRIOR[class_index] + is_seeded * seed_evidence
+        logits[belief.seed_class_index] += seed_evidence
     for view in views:
         if view.score_weight == 0:
             continue
-        weight = _get_reliability(view) / best_reliability
+        weight = view.reliability / best_reliability
         age_s = count_frames(view.token_frame, frame) * FRAME_PERIOD_S
-        scale = math.exp(-age_s / parameters.class_memory_s) / parameters.class_saturation_s
+        scale = math.exp(-age_s / parameters.class_memory_s) if age_s else 1.0
+        scale /= parameters.class_saturation_s
         if view.sensor_row % SENSORS_PER_POLE:
             weight *= parameters.radar_class_weight / max(radar_total / best_reliability, 1.0)
         for class_index in range(CLASS_COUNT):
             saturation = math.sqrt(-scale * view.label_evidence[class_index])
             logits[class_index] -= parameters.class_evidence * weight * saturation
-    speed_m_s = math.hypot(slot.state[VX], slot.state[VY]) - 2 * estimate.along_sigma_m_s
+    speed_m_s = (
+        measure_length(complex(slot.state[VX], slot.state[VY])) - 2 * estimate.along_sigma_m_s
+    )
     if belief.token_count >= _MIN_SPEED_TOKEN_COUNT:
         logits[PEDESTRIAN] -= _SPEED_SLOPE * max(speed_m_s - _MAX_RUNNING_SPEED_M_S, 0.0)
     best_index, total = 0, 0.0

@@ -17,6 +17,7 @@ from polefuse.fusion.existence.sensors import (
 )
 from polefuse.fusion.existence.state import NO_VIEW, ModelState
 from polefuse.fusion.existence.views import find_view, get_position
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.grid import find_neighbours
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import ENTRY, VX, VY, Record, X, Y, count_frames
@@ -72,7 +73,7 @@ def _compare_slots(workspace: Workspace, state: ModelState, index: int, other_in
     log_odds = compare_bodies(first, second, other, 0.0, state.parameters[0])
     age = count_frames(belief.birth_frame, belief.hit_frame) + 1
     weight = min(age / _SETTLED_FRAMES, 1.0)
-    return float(log_odds - weight * abs(difference_m_s) ** 2 / variance_m2_s2)
+    return float(log_odds - weight * measure_length(difference_m_s) ** 2 / variance_m2_s2)
 
 
 @internal_kernel
@@ -81,7 +82,7 @@ def _compare_images(workspace: Workspace, state: ModelState, index: int, other_i
     slot, other_slot = workspace.table.slots[index], workspace.table.slots[other_index]
     parameters, frame, evidence = state.parameters[0], workspace.table.counters[0].frame, 0.0
     is_new = count_frames(state.beliefs[index].birth_frame, frame) <= _NEW_FRAMES
-    distance_m = abs(get_position(slot) - get_position(other_slot))
+    distance_m = measure_length(get_position(slot) - get_position(other_slot))
     width_m = (slot.estimate.width_m + other_slot.estimate.width_m) / 2 + 1e-3
     for view in state.views[index, : state.beliefs[index].view_count]:
         view_index = find_view(state, other_index, view.sensor_row)
@@ -91,7 +92,7 @@ def _compare_images(workspace: Workspace, state: ModelState, index: int, other_i
         spacing_m = distance_m
         if view.token_frame == other.token_frame == frame:
             # Association sorts the boxes of one body, which moves their slots apart.
-            spacing_m = abs(view.position_m - other.position_m)
+            spacing_m = measure_length(view.position_m - other.position_m)
         weight = (spacing_m / width_m - _MIN_SPACING_SHARE) / _SPACING_SHARE_RANGE
         weight = min(max(weight, -1.0), 1.0)
         sensor, category = state.sensors[view.sensor_row], state.beliefs[other_index].category
@@ -127,7 +128,7 @@ def _may_be_other_end(slot: Record, other: Record) -> bool:
     """Return whether two motor vehicles may be the ends of one, whose axis is unknown."""
     if other.has_axis or max(slot.estimate.class_index, other.estimate.class_index) > BUS:
         return False
-    return bool(abs(get_position(slot) - get_position(other)) < other.estimate.length_m)
+    return bool(measure_length(get_position(slot) - get_position(other)) < other.estimate.length_m)
 
 
 @internal_kernel

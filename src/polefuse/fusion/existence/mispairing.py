@@ -6,6 +6,7 @@ That happens in a queue with missed detections, and gives a velocity that no nei
 from typing import Final
 
 from polefuse.fusion.existence.state import ModelState
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.grid import find_neighbours
 from polefuse.fusion.slots import NO_CLASS, VX, VY, X, Y, count_frames
 from polefuse.fusion.workspace import Workspace
@@ -24,7 +25,7 @@ def _contradicts_traffic(workspace: Workspace, state: ModelState, index: int) ->
     slots, grid, has_neighbour = workspace.table.slots, workspace.grid, False
     slot = slots[index]
     velocity_m_s = complex(slot.state[VX], slot.state[VY])
-    if abs(velocity_m_s) < _MIN_MISPAIRED_SPEED_M_S:
+    if measure_length(velocity_m_s) < _MIN_MISPAIRED_SPEED_M_S:
         return False
     count = find_neighbours(grid, slot.state[X], slot.state[Y], _QUEUE_RADIUS_M, 0.0)
     for neighbour in range(count):
@@ -35,7 +36,7 @@ def _contradicts_traffic(workspace: Workspace, state: ModelState, index: int) ->
         other_m_s = complex(other.state[VX], other.state[VY])
         difference_m_s = min(abs(velocity_m_s - other_m_s), abs(velocity_m_s + other_m_s))
         is_confirmed = other_belief.token_count > 2 and other.estimate.score >= 0.5
-        if difference_m_s < abs(velocity_m_s) / 2 and is_confirmed:
+        if difference_m_s < measure_length(velocity_m_s) / 2 and is_confirmed:
             return False
         has_neighbour |= abs(other_m_s) < _MIN_MISPAIRED_SPEED_M_S / 2
     return has_neighbour

@@ -22,6 +22,7 @@ from polefuse.fusion.existence.views import (
     learn_from_removal,
     open_own_views,
     open_view,
+    prefetch_belief,
     update_views,
 )
 from polefuse.fusion.existence.visibility import update_visibility
@@ -32,6 +33,7 @@ from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.blocks import clear_record
 from polefuse.simd.reference import Reference
 
+_PREFETCH_DISTANCE: Final = 2  # slots
 _MAX_TOKEN_COUNT: Final = 1000
 _VIEW_CHECK_FRAMES: Final = 4  # a slot's intersection or its sensors can change
 
@@ -57,7 +59,8 @@ def _inherit_history(state: ModelState, index: int, object_id: int, frame: int) 
 def _renew_beliefs(workspace: Workspace, state: ModelState) -> None:
     """End the beliefs of removed slots, and start those of new ones."""
     table = workspace.table
-    for index, belief in enumerate(state.beliefs):
+    limit = max(state.belief_limit[0], table.counters[0].slot_limit)
+    for index, belief in enumerate(state.beliefs[:limit]):
         slot = table.slots[index]
         is_active = index < table.counters[0].slot_limit and slot.is_active
         if belief.is_active and not (is_active and slot.has_belief):
@@ -95,6 +98,7 @@ def _add_pole(workspace: Workspace, state: ModelState, row: int, coverage: Cover
     tokens = workspace.tokens[pole.token_start : pole.token_end if pole.weight > 0 else 0]
     sensors = state.sensors[row * SENSORS_PER_POLE : (row + 1) * SENSORS_PER_POLE]
     for token in tokens:
+        prefetch_belief(workspace, state, np.int64(token.slot_index).item())
         record_token(sensors[token.sensor_index], frame)
     camera, radar = sensors[0], sensors[1]
     camera.is_present = camera.has_tokens or not radar.has_tokens
@@ -115,6 +119,7 @@ def _update_beliefs(workspace: Workspace, state: ModelState, coverage: Coverage)
         _add_pole(workspace, state, row, coverage)
     beliefs = state.beliefs[: counters.slot_limit]
     for index, belief in enumerate(beliefs):
+        prefetch_belief(workspace, state, index + _PREFETCH_DISTANCE)
         if belief.is_active:
             age = count_frames(belief.birth_frame, counters.frame)
             if age <= 1 or age % _VIEW_CHECK_FRAMES == 0:
@@ -122,10 +127,13 @@ def _update_beliefs(workspace: Workspace, state: ModelState, coverage: Coverage)
             update_views(workspace, state, index, coverage)
             update_visibility(workspace, state, index)
     for index, belief in enumerate(beliefs):
+        prefetch_belief(workspace, state, index + _PREFETCH_DISTANCE)
         if belief.is_active:
             check_split(workspace, state, index)
     beliefs = state.beliefs[: counters.slot_limit]  # with the slots of splits
+    state.belief_limit[0] = counters.slot_limit
     for index, belief in enumerate(beliefs):
+        prefetch_belief(workspace, state, index + _PREFETCH_DISTANCE)
         if belief.is_active:
             slot = table.slots[index]
             estimate_class(state, slot, index, counters.frame)
@@ -138,6 +146,7 @@ def _update_beliefs(workspace: Workspace, state: ModelState, coverage: Coverage)
 def _update_scores(workspace: Workspace, state: ModelState) -> None:
     table = workspace.table
     for index, belief in enumerate(state.beliefs[: table.counters[0].slot_limit]):
+        prefetch_belief(workspace, state, index + _PREFETCH_DISTANCE)
         if belief.is_active:
             slot, original_index = table.slots[index], update_duplicate(workspace, state, index)
             estimate_existence(workspace, state, index)
@@ -149,12 +158,12 @@ def _update_scores(workspace: Workspace, state: ModelState) -> None:
 
 
 @kernel
-def update_beliefs(reference: Reference, state: ModelState, coverage: Coverage) -> None:
+def update_beliefs(reference: Reference, state: Reference, coverage: Coverage) -> None:
     """Apply the frame's tokens and summaries, and set the class of every slot."""
-    _update_beliefs(reference.value, state, coverage)
+    _update_beliefs(reference.value, state.value, coverage)
 
 
 @kernel
-def update_scores(reference: Reference, state: ModelState) -> None:
+def update_scores(reference: Reference, state: Reference) -> None:
     """Set the existence and the score of every slot, once the filter has applied its tokens."""
-    _update_scores(reference.value, state)
+    _update_scores(reference.value, state.value)

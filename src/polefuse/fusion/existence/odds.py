@@ -15,6 +15,7 @@ from polefuse.fusion.existence.sensors import (
 )
 from polefuse.fusion.existence.state import ModelState
 from polefuse.fusion.existence.views import get_position
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.innovations import predict_position
 from polefuse.fusion.slots import (
     ENTRY,
@@ -88,7 +89,7 @@ def add_coincidence(state: ModelState, slot: Record, belief: Record, token: Reco
 def _update_motion(state: ModelState, slot: Record, belief: Record, view: Record) -> None:
     """Update the evidence that the slot has moved, which a false source seldom does."""
     parameters = state.parameters[0]
-    travel_m = abs(get_position(slot) - complex(slot.birth_xy_m[0], slot.birth_xy_m[1]))
+    travel_m = measure_length(get_position(slot) - complex(slot.birth_xy_m[0], slot.birth_xy_m[1]))
     travel_m -= _STILL_DISTANCE_M + 2 * math.sqrt(view.variance_m2)
     variance_m2_s2 = slot.covariance[ENTRY[VX, VX]] + slot.covariance[ENTRY[VY, VY]]
     speed_m2_s2 = slot.state[VX] ** 2 + slot.state[VY] ** 2
@@ -149,7 +150,7 @@ def _compute_permanent_odds(state: ModelState, belief: Record, owner: Record) ->
 
 @internal_kernel
 def _compute_shared_odds(state: ModelState, index: int) -> float:
-    """Return the odds of a thing that any sensor detects, but none with a high score."""
+    """Return the odds of a thing that several sensors may detect, but none with a high score."""
     belief, parameters, evidence = state.beliefs[index], state.parameters[0], -_MAX_LOG_ODDS
     for view_index, view in enumerate(state.views[index, : belief.view_count]):
         if view.support >= _MIN_SHARED_SUPPORT or view_index == belief.owner_index:
@@ -158,7 +159,8 @@ def _compute_shared_odds(state: ModelState, index: int) -> float:
             threshold += share * (parameters.max_threshold_shift - threshold)
             evidence = max(evidence, _weigh_score(view, threshold, parameters))
     motion_share = belief.motion_evidence / parameters.max_motion_evidence
-    return _convert_to_odds(-evidence - parameters.shared_motion_evidence * motion_share)
+    evidence += parameters.shared_motion_evidence * motion_share
+    return _convert_to_odds(belief.miss_evidence - evidence)
 
 
 @internal_kernel

@@ -66,6 +66,7 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     max_support: Positive = 6.0
     # Corroboration and motion evidence fall by this, per second and unit of miss evidence.
     switch_rate: Positive = 1.0
+    standing_switch_rate: Positive = 4.0  # most false sources stand
 
     # Misses by other sensors: see visibility.py.
     max_visibility: Fraction = 0.8

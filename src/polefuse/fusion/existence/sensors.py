@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.existence.state import RANGE_BIN_COUNT
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.poles import find_bearing_bin
 from polefuse.fusion.slots import Record, count_frames
 from polefuse.jit import internal_kernel
@@ -95,9 +96,10 @@ def add_sample(
     moments: NDArray[np.float32], value: float, weight: float, max_weight: float
 ) -> None:
     """Add weight times each power of value to moments, whose total weight is limited."""
-    retention = min(1.0, max_weight / (moments[0] + weight + 1e-9))
+    retention, term = min(1.0, max_weight / (moments[0] + weight + 1e-9)), 1.0 * weight
     for power in range(len(moments)):
-        moments[power] = retention * (moments[power] + weight * value**power)
+        moments[power] = retention * (moments[power] + term)
+        term *= value
 
 
 @internal_kernel
@@ -186,7 +188,7 @@ def get_second_box_probability(sensor: Record, category: int, parameters: Record
 
 @internal_kernel
 def _find_cell(offset_m: complex) -> tuple[int, int]:
-    range_bin = min(int(abs(offset_m) / _RANGE_BIN_M), RANGE_BIN_COUNT - 1)
+    range_bin = min(int(measure_length(offset_m) / _RANGE_BIN_M), RANGE_BIN_COUNT - 1)
     return find_bearing_bin(offset_m.real, offset_m.imag), max(range_bin, 0)
 
 

@@ -14,6 +14,7 @@ from polefuse.fusion.existence.classes import get_label
 from polefuse.fusion.existence.sensors import get_bias_variance, record_bias
 from polefuse.fusion.existence.state import NO_TOKEN, ModelState
 from polefuse.fusion.existence.views import clear_view, is_teaching
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.grid import insert_slot
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_slot
@@ -34,6 +35,7 @@ from polefuse.simd.blocks import clear_record
 
 _MIN_RESIDUAL_COUNT: Final = 3
 _MIN_SUPPORT: Final = 3.0
+_SCATTER_SHARE: Final = 0.5  # of the variance of a view's residuals; the slot's jitter is the rest
 # Calibration does not align the sensors of one pole, so their positions may differ by this much.
 _SENSOR_OFFSET_M: Final = 0.4
 _MIN_SPEED_M_S: Final = 1.5
@@ -61,7 +63,9 @@ def _get_body(state: ModelState, slot: Record, view: Record) -> Body:
     """Return what the view reports, relative to the slot."""
     class_index = _get_class(slot, view)
     length_m, width_m = CLASS_SIZES_M[0, class_index], CLASS_SIZES_M[1, class_index]
-    variance_m2 = view.scatter_m2 / view.residual_count
+    # After a start, the sensor's scatter is not measured yet, but the view's own tokens show it.
+    count, own_m2 = view.residual_count, _SCATTER_SHARE * view.residual_variance_m2
+    variance_m2 = max(view.scatter_m2 / count, own_m2 / (count - 1))
     variance_m2 += get_bias_variance(state.sensors[view.sensor_row], state.parameters[0])
     return Body(complex(view.mean_residual_m), float(variance_m2), class_index, length_m, width_m)
 
@@ -78,7 +82,7 @@ def _compare_views(state: ModelState, slot: Record, view: Record, other: Record)
 def _learn_bias(state: ModelState, slot: Record, view: Record, other: Record) -> None:
     """Record the offset between two steady views, in a direction in which a body is narrow."""
     offset_m = view.mean_residual_m - other.mean_residual_m
-    square_m2 = abs(offset_m) ** 2 / 2
+    square_m2 = measure_length(offset_m) ** 2 / 2
     if slot.estimate.class_index <= BUS:
         square_m2 = (offset_m * complex(slot.cosine, -slot.sine)).imag ** 2
     square_m2 -= view.scatter_m2 / view.residual_count + other.scatter_m2 / other.residual_count
@@ -153,7 +157,9 @@ def _has_view_between(views: RecordArray, first: int, second: int) -> bool:
     start_m, has_view = views[first].mean_residual_m, False
     offset_m = views[second].mean_residual_m - start_m
     for view in views:
-        share = ((view.mean_residual_m - start_m) * offset_m.conjugate()).real / abs(offset_m) ** 2
+        share = ((view.mean_residual_m - start_m) * offset_m.conjugate()).real / measure_length(
+            offset_m
+        ) ** 2
         has_view |= _is_steady(view) and abs(share - 0.5) < _MAX_MIDDLE_SHARE
     return has_view
 

@@ -3,10 +3,11 @@
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S
 from polefuse.fusion.poles import BEARING_BIN_COUNT
-from polefuse.fusion.slots import MAX_LINKS, SENSORS_PER_POLE, RecordArray
+from polefuse.fusion.slots import MAX_LINKS, SENSORS_PER_POLE, RecordArray, allocate_pages
 
 MAX_VIEWS: Final = MAX_LINKS * SENSORS_PER_POLE
 NO_VIEW: Final = -1
@@ -59,6 +60,7 @@ VIEW_DTYPE: Final = np.dtype(
         ("joint_count", np.float32),  # its images with both the slot and a possible original
         ("mean_log_odds", np.float32),  # of its tokens
         ("score_weight", np.float32),  # the independent tokens in that mean
+        ("reliability", np.float32),  # of its labels, from that mean; see classes.py
         ("support", np.float32),  # evidence that it follows the slot, and did not hit it by chance
         ("miss_evidence", np.float32),  # against a road user, from its recent images
         ("label_evidence", np.float32, CLASS_COUNT),  # in seconds of labels; at least 0
@@ -67,6 +69,7 @@ VIEW_DTYPE: Final = np.dtype(
         ("position_m", np.complex64),  # of its newest token
         ("residual_count", np.int32),  # the tokens in mean_residual_m
         ("mean_residual_m", np.complex64),  # from the slot's predicted positions
+        ("residual_variance_m2", np.float32),  # per axis, of the tokens in that mean
     ],
     align=True,
 )
@@ -117,6 +120,7 @@ class ModelState(NamedTuple):
     beliefs: RecordArray  # [slot] of BELIEF_DTYPE
     views: RecordArray  # [slot, MAX_VIEWS] of VIEW_DTYPE
     histories: RecordArray  # [slot count] of HISTORY_DTYPE, in no order
+    belief_limit: NDArray[np.int64]  # [1]; every active belief has a lower index
     parameters: RecordArray  # [1]
 
 
@@ -127,7 +131,8 @@ def allocate_state(pole_count: int, slot_count: int, parameters: RecordArray) ->
     return ModelState(
         sensors,
         np.zeros(slot_count, BELIEF_DTYPE),
-        np.zeros((slot_count, MAX_VIEWS), VIEW_DTYPE),
+        allocate_pages(slot_count * MAX_VIEWS, VIEW_DTYPE).reshape(-1, MAX_VIEWS),
         np.zeros(slot_count, HISTORY_DTYPE),
+        np.zeros(1, np.int64),
         parameters,
     )

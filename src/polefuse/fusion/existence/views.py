@@ -19,18 +19,21 @@ from polefuse.fusion.poles import read_coverage
 from polefuse.fusion.slots import NO_CLASS, SENSORS_PER_POLE, VX, VY, Record, X, Y, count_frames
 from polefuse.fusion.workspace import NO_POLE, Workspace
 from polefuse.jit import internal_kernel
+from polefuse.simd.arrays import prefetch_rows
 from polefuse.simd.blocks import clear_record
 
 _LOG_ODDS_RANGE: Final = (-2.0, 4.0)
 # A pole gives a candidate a new index after missing it for this long.
 _INDEX_RETENTION_S: Final = 0.6
 _MAX_RESIDUAL_COUNT: Final = 20  # beyond it, the mean is a moving average
+_USUAL_VIEW_COUNT: Final = 6
 _RECENT_FRAMES: Final = 10
 _NEVER_FRAMES: Final = 10_000
 # A slot teaches its sensors from this probability, and with this much evidence other than scores.
 _MIN_TEACHING_PROBABILITY: Final = 0.8
 _MIN_TEACHING_EVIDENCE: Final = 3.0
 _MAX_STANDING_SPEED_M_S: Final = 0.7
+_MOVING_SPEED_M_S: Final = 4.0
 # The factors on the misses of a seeded slot without tokens, if it has long stood and otherwise.
 _STANDING_SEED_FACTOR: Final = 0.4
 _SEED_FACTOR: Final = 2.0
@@ -48,6 +51,20 @@ _MAX_RECOVERED_COUNT: Final = 20.0
 @internal_kernel
 def get_position(slot: Record) -> complex:
     return complex(slot.state[X], slot.state[Y])
+
+
+@internal_kernel
+def get_moving_share(slot: Record) -> float:
+    """Return 0 for a standing slot, and 1 from _MOVING_SPEED_M_S."""
+    return min(math.sqrt(slot.state[VX] ** 2 + slot.state[VY] ** 2) / _MOVING_SPEED_M_S, 1.0)
+
+
+@internal_kernel
+def prefetch_belief(workspace: Workspace, state: ModelState, index: int) -> None:
+    """Start loading slot index, its belief and its first views. Any index is safe."""
+    prefetch_rows(workspace.table.slots, index, 1)
+    prefetch_rows(state.beliefs, index, 2)
+    prefetch_rows(state.views[0], index * MAX_VIEWS, _USUAL_VIEW_COUNT)
 
 
 @internal_kernel
@@ -125,7 +142,10 @@ def add_position(view: Record, slot: Record, token: Record) -> None:
     x_m, y_m = predict_position(slot, token)
     view.residual_count = min(view.residual_count + 1, _MAX_RESIDUAL_COUNT)
     step_m = complex(token.x_m - x_m, token.y_m - y_m) - view.mean_residual_m
-    view.mean_residual_m += step_m * (1 / view.residual_count)
+    gain = 1 / view.residual_count
+    view.mean_residual_m += step_m * gain
+    view.residual_variance_m2 += gain * (step_m.real**2 + step_m.imag**2) / 2
+    view.residual_variance_m2 *= 1 - gain
     view.position_m = complex(token.x_m, token.y_m)
     view.variance_m2, view.scatter_m2 = (token.xx_m2 + token.yy_m2) / 2, token.scatter_m2 / 2
 
@@ -150,7 +170,7 @@ def _read_summary(
 
 
 @internal_kernel
-def _update_support(state: ModelState, index: int) -> None:
+def _update_support(state: ModelState, slot: Record, index: int) -> None:
     """Choose the owner of slot index, and update the corroboration by its other views."""
     belief, total, best_rank, best = state.beliefs[index], 0.0, 0.0, 0.0
     for view_index, view in enumerate(state.views[index, : belief.view_count]):
@@ -162,7 +182,9 @@ def _update_support(state: ModelState, index: int) -> None:
         if rank > best_rank:
             best_rank, best, belief.owner_index = rank, view.support, view_index
     # A slot can pass from a road user to a false source, which the misses of other sensors show.
-    decay = state.parameters[0].switch_rate * belief.miss_evidence * FRAME_PERIOD_S
+    parameters, share = state.parameters[0], get_moving_share(slot)
+    rate = share * parameters.switch_rate + (1 - share) * parameters.standing_switch_rate
+    decay = rate * belief.miss_evidence * FRAME_PERIOD_S
     belief.motion_evidence = max(belief.motion_evidence - decay, 0.0)
     belief.corroboration = max(belief.corroboration - decay, total - best, 0.0)
 
@@ -200,9 +222,10 @@ def update_views(workspace: Workspace, state: ModelState, index: int, coverage: 
         lag_frames = count_frames(view.hit_frame, belief.hit_frame)
         if lag_frames <= _RECENT_FRAMES or belief.token_count == 0:
             # The misses of a fast sensor come in runs, so their evidence has a greatest rate.
-            evidence = -math.log(1 - _get_view_detection_probability(sensor, view))
-            evidence = min(evidence, parameters.departure_rate * sensor.period_s)
-            departure_evidence += view.miss * evidence
+            if view.miss > 0:
+                evidence = -math.log(1 - _get_view_detection_probability(sensor, view))
+                evidence = min(evidence, parameters.departure_rate * sensor.period_s)
+                departure_evidence += view.miss * evidence
             recent_count += 1
         record_boxes(sensor, belief.category, view.hit * belief.real_probability, 0.0)
         view.missed_count += view.miss
@@ -227,7 +250,7 @@ def update_views(workspace: Workspace, state: ModelState, index: int, coverage: 
             factor = _STANDING_SEED_FACTOR if is_standing and not slot.is_new_seed else _SEED_FACTOR
             departure_evidence *= factor / math.sqrt(max(recent_count, 1))
         belief.departure_evidence += departure_evidence
-    _update_support(state, index)
+    _update_support(state, workspace.table.slots[index], index)
 
 
 @internal_kernel

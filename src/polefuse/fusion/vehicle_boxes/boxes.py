@@ -11,12 +11,15 @@ from numpy.typing import NDArray
 from polefuse.codec.detection_tokens import CLASS_SIZES_M
 from polefuse.codec.measurements import XX, XY, YY, Measurements
 from polefuse.constants import CAMERA, CLASS_COUNT, CYCLIST
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import VX, VY, Record, RecordArray, X, Y
 from polefuse.jit import internal_kernel, kernel
 
 _MIN_EXISTENCE: Final = 0.2
 _MIN_COURSE_SPEED_M_S: Final = 2.0
+_MIN_TRAIL_M: Final = 2.5
+_MIN_TRAVEL_M: Final = 10.0  # until then, the trail shows the errors of the first boxes
 
 # A covariance is mean_m2 * I + [[re, im], [im, -re]] of anisotropy_m2. Rotating it by the unit
 # vector r multiplies anisotropy_m2 by r * r.
@@ -138,8 +141,20 @@ def predict_centre(slot: Record, elapsed_s: float) -> complex:
 
 @internal_kernel
 def find_axis(slot: Record) -> complex:
-    """Return the unit vector along the slot's body, or 0 if it is unknown."""
+    """Return the unit vector along the slot's body, or 0 if it is unknown.
+
+    The axis moves the next boxes, and they move the velocity. So a heading that follows that
+    velocity would amplify its own error, which the trailing point does not.
+    """
+    trail_m = predict_centre(slot, 0.0) - complex(slot.trailing_xy_m[0], slot.trailing_xy_m[1])
+    has_trail = slot.travel_m > _MIN_TRAVEL_M and not slot.has_heading
+    if has_trail and measure_length(trail_m) > _MIN_TRAIL_M:
+        return trail_m * (1 / measure_length(trail_m))
     if slot.has_axis:
         return complex(slot.cosine, slot.sine)
     velocity_m_s = get_velocity(slot)
-    return velocity_m_s / abs(velocity_m_s) if abs(velocity_m_s) > _MIN_COURSE_SPEED_M_S else 0j
+    return (
+        velocity_m_s / measure_length(velocity_m_s)
+        if measure_length(velocity_m_s) > _MIN_COURSE_SPEED_M_S
+        else 0j
+    )

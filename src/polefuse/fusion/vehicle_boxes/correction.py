@@ -1,4 +1,4 @@
-"""Rewrites the measurements of detected vehicles. docs/internals/fusion.md has the method."""
+"""Rewrites the measurements of detected vehicles."""
 
 import math
 from typing import Final
@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from polefuse.codec.measurements import Measurements
 from polefuse.constants import CYCLIST, FRAME_PERIOD_S, MAX_POLES_PER_INTERSECTION
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.fusion.vehicle_boxes.boxes import (
@@ -51,9 +52,12 @@ def _offer_slot(box: Record, slot: Record, slot_index: int, point: int, elapsed_
     """Make slot the box's, if it explains the box better than any earlier one."""
     centre_m = predict_centre(slot, elapsed_s)
     is_comparable = box.is_cyclist == (slot.estimate.class_index == CYCLIST)
-    if is_comparable and abs(box.position_m - centre_m) < slot.estimate.length_m + _GATE_MARGIN_M:
+    if (
+        is_comparable
+        and measure_length(box.position_m - centre_m) < slot.estimate.length_m + _GATE_MARGIN_M
+    ):
         offset_m = compute_centre_offset(box, point, find_axis(slot), _get_size(slot), centre_m)
-        distance_m = abs(box.position_m + offset_m - centre_m)
+        distance_m = measure_length(box.position_m + offset_m - centre_m)
         if distance_m < min(box.slot_distance_m, slot.estimate.length_m / 2 + _GATE_MARGIN_M):
             box.slot_index, box.slot_distance_m = slot_index, distance_m
 
@@ -71,7 +75,7 @@ def _correct_box(
         # A part of a vehicle can lie anywhere along its body.
         if axis != 0 and 0 < box.length_m < _MAX_PARTIAL_LENGTH_SHARE * size_m.real:
             add_variance(box, axis, (size_m.real - box.length_m) ** 2)
-        speed_m_s = abs(get_velocity(slot))
+        speed_m_s = measure_length(get_velocity(slot))
         if speed_m_s > 0:
             variance_m2 = _JITTER_VARIANCE_FACTOR * (jitter_s * speed_m_s) ** 2
             add_variance(box, get_velocity(slot) / speed_m_s, variance_m2)

@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 
 from polefuse.constants import CAR, FRAME_PERIOD_S, MAX_POLES_PER_INTERSECTION
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.fusion.vehicle_boxes.boxes import get_velocity, predict_centre
 from polefuse.fusion.vehicle_boxes.reference_points import (
@@ -88,12 +89,12 @@ def _record_sample(
     sample: Record, slot: Record, box: Record, pole: Record, frame: int, elapsed_s: float
 ) -> None:
     centre_m = predict_centre(slot, elapsed_s - box.age_s - pole.latency_s)
-    distance_m, velocity_m_s = abs(box.position_m - centre_m), get_velocity(slot)
+    distance_m, velocity_m_s = measure_length(box.position_m - centre_m), get_velocity(slot)
     if distance_m < (sample.distance_m if sample.frame == frame else _GATE_M):
         sample.object_id, sample.frame, sample.distance_m = slot.object_id, frame, distance_m
         sample.age_s, sample.latency_s = box.age_s, pole.latency_s
         sample.mean_m2, sample.anisotropy_m2 = box.mean_m2, box.anisotropy_m2
-        axis = velocity_m_s / abs(velocity_m_s)
+        axis = velocity_m_s / measure_length(velocity_m_s)
         for point in range(REFERENCE_POINT_COUNT):
             offset_m = compute_centre_offset(box, point, axis, box.typical_size_m, centre_m)
             sample.centres_m[point] = box.position_m + offset_m
@@ -101,8 +102,11 @@ def _record_sample(
 
 @internal_kernel
 def _compute_log_likelihood(error_m: complex, mean_m2: float, anisotropy_m2: complex) -> float:
-    determinant = mean_m2**2 - abs(anisotropy_m2) ** 2
-    distance = mean_m2 * abs(error_m) ** 2 - (anisotropy_m2.conjugate() * error_m * error_m).real
+    determinant = mean_m2**2 - measure_length(anisotropy_m2) ** 2
+    distance = (
+        mean_m2 * measure_length(error_m) ** 2
+        - (anisotropy_m2.conjugate() * error_m * error_m).real
+    )
     density = math.exp(-distance / (2 * determinant)) / (math.tau * math.sqrt(determinant))
     return math.log(1 - _MATCH_PROBABILITY + _MATCH_PROBABILITY * density * _CLUTTER_AREA_M2)
 
@@ -136,7 +140,11 @@ def _add_delay(
 def _compare_samples(
     evidence: Record, samples: RecordArray, members: tuple[int, int], velocity_m_s: complex
 ) -> None:
-    first, second, speed_m_s = samples[members[0]], samples[members[1]], abs(velocity_m_s)
+    first, second, speed_m_s = (
+        samples[members[0]],
+        samples[members[1]],
+        measure_length(velocity_m_s),
+    )
     interval_s = FRAME_PERIOD_S * (first.frame - second.frame) - first.age_s + second.age_s
     mean_m2 = first.mean_m2 + second.mean_m2 + _ERROR_FLOOR_M2
     mean_m2 += _SPEED_VARIANCE_M2_S2 * interval_s**2
@@ -149,7 +157,7 @@ def _compare_samples(
     anisotropy_m2 = first.anisotropy_m2 + second.anisotropy_m2
     delay_m2 = (_DELAY_SIGMA_S * velocity_m_s) ** 2 / 2
     value = _compute_log_likelihood(
-        measured_m + lag_m, mean_m2 + abs(delay_m2), anisotropy_m2 + delay_m2
+        measured_m + lag_m, mean_m2 + measure_length(delay_m2), anisotropy_m2 + delay_m2
     )
     evidence.delayed_log_likelihood = retention * evidence.delayed_log_likelihood + weight * value
     for point in range(REFERENCE_POINT_COUNT):
@@ -184,7 +192,7 @@ def add_slot_evidence(
 
     samples is the slot's, by member. poles has the pole records, and each pole's member.
     """
-    if slot.estimate.class_index != CAR or abs(get_velocity(slot)) < _MIN_SPEED_M_S:
+    if slot.estimate.class_index != CAR or measure_length(get_velocity(slot)) < _MIN_SPEED_M_S:
         return
     records, members = poles
     for box in boxes:

@@ -7,6 +7,7 @@ poles on opposite sides then report one car up to 5 m apart.
 import math
 from typing import Final
 
+from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.slots import Record
 from polefuse.fusion.vehicle_boxes.boxes import add_variance
 from polefuse.jit import internal_kernel
@@ -43,7 +44,7 @@ def compute_centre_offset(
     if point == CENTRE or not box.is_flat:
         return 0j
     sight_m: complex = box.position_m - box.pole_m
-    direction = sight_m / (abs(sight_m) + 1e-6)
+    direction = sight_m * (1 / (measure_length(sight_m) + 1e-6))
     if axis == 0:
         return direction * (size_m.real + size_m.imag) / math.pi  # the mean over all axes
     if point == NEAR_EDGE:
@@ -62,7 +63,7 @@ def move_to_centre(
     along, across = _SIGMA_SHARES if axis != 0 else _UNKNOWN_AXIS_SIGMA_SHARES
     if point == NEAR_CORNER:
         across = _CORNER_SIGMA_SHARE if axis != 0 else _UNKNOWN_AXIS_CORNER_SIGMA_SHARE
-    direction = (box.position_m - box.pole_m) / (abs(box.position_m - box.pole_m) + 1e-6)
+    direction = (box.position_m - box.pole_m) / (measure_length(box.position_m - box.pole_m) + 1e-6)
     box.position_m += compute_centre_offset(box, point, axis, size_m, centre_m)
     add_variance(box, direction, (along * size_m.real) ** 2)
     add_variance(box, 1j * direction, (across * size_m.real) ** 2)

@@ -23,6 +23,7 @@ _LATEST_DECISION_NS: Final = DEADLINE_NS - 20 * MILLISECOND_NS
 # One fusion and one vote on an idle worker.
 _MIN_WORK_NS: Final = 12 * MILLISECOND_NS
 _LATEST_HEDGE_NS: Final = _LATEST_DECISION_NS - 4 * _MIN_WORK_NS
+_HEDGE_MARGIN_NS: Final = 2 * _MARGIN_NS
 _SAMPLE_COUNT: Final = 16
 
 
@@ -42,13 +43,19 @@ class FrameTiming:
         self.queue_ns = 0  # that the newest heartbeats of all peers spent in queues
         self._circuit_ns = 0  # the one-way delays of all three links
         self._transit_ns = 0  # from a close until the third member learns its takeover
-        self._median_ns = self._high_ns = _MIN_WORK_NS
+        self._low_ns = self._median_ns = self._high_ns = _MIN_WORK_NS
         self._durations_ns = deque([_MIN_WORK_NS] * _SAMPLE_COUNT, _SAMPLE_COUNT)
+        self._standby_durations_ns = self._durations_ns.copy()
 
     @property
     def timeout_ns(self) -> int:
-        """The time after a close, or after a round's latest request, that makes a frame overdue."""
+        """The time after a close that makes a frame overdue."""
         return self._high_ns + self.farthest_round_trip_ns + _MARGIN_NS + self.queue_ns
+
+    @property
+    def round_timeout_ns(self) -> int:
+        """The time after a round's latest request from which another round may preempt it."""
+        return max(self.timeout_ns, self._load.queued_round_ns)
 
     @property
     def work_ns(self) -> int:
@@ -78,12 +85,20 @@ class FrameTiming:
         """The last close from which an owner commits on time with the vote of either peer."""
         return _LATEST_DECISION_NS - self.farthest_round_trip_ns - 2 * _MIN_WORK_NS
 
-    def add_duration(self, duration_ns: int) -> None:
-        """Record the duration of a frame that its owner decided."""
+    def add_duration(self, duration_ns: int, is_own: bool = False) -> None:
+        """Record the duration of a frame that its owner decided.
+
+        An owner learns its frame one trip after the standby. After a change of roles, that trip
+        would count as work and delay a takeover, so the median excludes it among distant members.
+        """
         self._durations_ns.append(min(duration_ns, DEADLINE_NS))
         ordered = sorted(self._durations_ns)
         # A single pause is not a trend.
-        self._median_ns, self._high_ns = ordered[_SAMPLE_COUNT // 2], ordered[-2]
+        self._low_ns, self._high_ns = ordered[1], ordered[-2]
+        if is_own and not self.are_members_near:
+            duration_ns -= self.nearest_round_trip_ns // 2
+        self._standby_durations_ns.append(min(duration_ns, DEADLINE_NS))
+        self._median_ns = sorted(self._standby_durations_ns)[_SAMPLE_COUNT // 2]
 
     def update_round_trips(self) -> None:
         """Adopt the round trips that the heartbeats have measured."""
@@ -139,13 +154,16 @@ class FrameTiming:
         """Return the time from an owner's proposal at offset_ns until it asks the third member."""
         delay_ns = 0
         if self.are_members_near:
-            delay_ns = max(self._high_ns, self.farthest_round_trip_ns + _MIN_WORK_NS)
+            # The longer durations include this worker's queue, which the proposal has left.
+            usual_ns = min(self._high_ns, self._low_ns + _HEDGE_MARGIN_NS)
+            delay_ns = max(usual_ns, self.farthest_round_trip_ns + _MIN_WORK_NS)
         return delay_ns + self.queue_ns
 
     def should_postpone_hedge(self, voter: int, age_ns: int, now_ns: int) -> bool:
         """Return whether to keep waiting for voter, since a third vote would only add load."""
         limit_ns = LAST_TURN_NS if self._load.is_backlogged else _LATEST_HEDGE_NS
-        return age_ns < limit_ns and self._load.should_wait_for(voter, now_ns)
+        is_overloaded = self._load.is_shedding or self._load.is_backlogged
+        return is_overloaded and age_ns < limit_ns and self._load.should_wait_for(voter, now_ns)
 
     def _is_standby_awaited(self, owner_node: int, standby_node: int) -> bool:
         """The third member learns a takeover first, but subscribers do not follow the last one."""

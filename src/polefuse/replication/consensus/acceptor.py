@@ -33,6 +33,8 @@ from polefuse.storage.requests import AcceptRecord, LogRecord, PromiseRecord, Se
 from polefuse.storage.values import Ballot, Epoch, Span
 
 _MAX_PROMISE_COUNT: Final = 128
+# Bounds the memory of a proposer whose disk keeps failing.
+_MAX_HELD_VOTE_COUNT: Final = 64
 # By this age, the live stream has passed a paused frame.
 _PAUSED_VOTE_DELAY_NS: Final = 2 * ROUND_TIMEOUT_NS
 # The start, the stop and the ballot of a record, and the record.
@@ -72,6 +74,10 @@ class Acceptor:
         self._sealed_frame: int | None = None
         self._sealed_members: tuple[int, ...] = ()
 
+    @property
+    def _can_write(self) -> bool:
+        return self._writer.can_vote and not self._learner.is_backlogged
+
     def load_record(self, record: PromiseRecord | AcceptRecord | SealRecord) -> None:
         """Adopt a record of the vote log."""
         if isinstance(record, SealRecord):
@@ -80,8 +86,8 @@ class Acceptor:
             self._add_vote(_build_vote(record))
 
     def list_records(self) -> list[LogRecord]:
-        """Return the records from which load_record rebuilds this state."""
-        records: list[LogRecord] = [record for *_, record in self._votes]
+        """Return the records from which load_record rebuilds this state, but for held votes."""
+        records: list[LogRecord] = [vote[3] for vote in self._votes if not self._is_held(vote)]
         if (sealed_frame := self.get_sealed_frame()) is not None:
             records.append(SealRecord(sealed_frame, self._sealed_members))
         return records
@@ -95,7 +101,7 @@ class Acceptor:
         ]
 
     def list_recoverable_spans(self) -> list[Span]:
-        """Return the proven results of frames that were declared lost without this disk."""
+        """Return the proven outcomes of frames that were declared lost without this disk."""
         return [
             record.span
             for *_, record in (self._votes if self._learner.lost.bounds else ())
@@ -150,7 +156,7 @@ class Acceptor:
         """Promise, and report the accepted values."""
         start, stop = message.start, message.stop
         vote = _build_vote(PromiseRecord(message.ballot, start, stop))
-        if self._admit_vote(node, vote, message):
+        if self._admit_vote(node, vote, message) and self._can_write:
             accepted = [
                 record
                 for old_start, old_stop, _, record in self._votes
@@ -178,10 +184,11 @@ class Acceptor:
         vote = span.start, span.stop, ballot, self._build_record(message, is_witness, has_witness)
         # An earlier process may have promised a higher ballot since phase 1 of this one.
         may_accept = is_witness or incarnation in message.promised_incarnations
-        if not (self._admit_vote(node, vote, message) and may_accept):
+        if not (self._admit_vote(node, vote, message) and self._can_write and may_accept):
             return False
         weight = compute_vote_weight(span.start, self._fence.frame)
-        reply = Accepted(ballot, span.start, weight, incarnation, self._losses.reported_record)
+        losses = self._losses.reported_record
+        reply = Accepted(ballot, span.start, weight, incarnation, losses, message.is_decided)
         nodes = tuple({*message.learners, self._membership.node}) if message.learners else (node,)
         self._cast_vote(nodes, vote, reply)
         self._held_records.pop(span.start, None)
@@ -190,13 +197,19 @@ class Acceptor:
     def hold_vote(self, message: Accept) -> bool:
         """Accept this witness's own message only in memory, and return whether it may.
 
-        Promises report the vote, but it counts only once receive_accept has written it.
+        Promises report the vote, but it counts only once receive_accept has written it. It needs no
+        disk, so the votes of the peers are proofs even while the local disk fails.
         """
         span = message.span
         record = self._build_record(message, is_witness=True, has_witness=False)
         vote = span.start, span.stop, message.ballot, record
-        if is_admitted := self._admit_vote(self._membership.node, vote, message):
+        has_capacity = self._can_write or len(self._held_records) < _MAX_HELD_VOTE_COUNT
+        if is_admitted := has_capacity and self._admit_vote(self._membership.node, vote, message):
+            # A checkpoint still needs the written records that the held one supersedes.
+            votes = self._votes if span.start < self._vote_stop else ()
+            written = [old for old in votes if _supersedes(vote, old)]
             self._add_vote(vote)
+            self._votes[-1:-1] = [old for old in written if not self._is_held(old)]
             self._held_records[span.start] = record
         return is_admitted
 
@@ -246,7 +259,7 @@ class Acceptor:
         """Return the vote for message, with the evidence of the vote that it supersedes."""
         span = message.span
         ballots: tuple[Ballot, ...] = ()
-        is_proven = (
+        is_proven = message.is_decided or (
             is_witness
             and has_witness
             and not message.sealed_groups
@@ -258,6 +271,9 @@ class Acceptor:
         if is_witness and message.ballot not in ballots:
             ballots = (*ballots, message.ballot)
         return AcceptRecord(message.ballot, span, ballots, is_proven)
+
+    def _is_held(self, vote: _Vote) -> bool:
+        return vote[3] is self._held_records.get(vote[0])
 
     def _is_recoverable(self, record: PromiseRecord | AcceptRecord) -> bool:
         return (
@@ -292,10 +308,8 @@ class Acceptor:
         ):
             return False
         return (
-            self._writer.can_vote
-            and not learner.is_backlogged
             # A fence's clock bound assumes that nobody votes on a future frame.
-            and self._timeline.clock.is_synchronized
+            self._timeline.clock.is_synchronized
             and self._timeline.get_age_ns(stop - 1) >= EARLIEST_VOTE_NS
             # The epoch and the seal extend to the frames that the value and its owner plan.
             and request.revision == self._membership.epochs.get_plan_revision(stop - 1)

@@ -2,9 +2,10 @@
 
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import permutations
 from typing import Final, NamedTuple
 
-from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS, PLAN_LEAD_FRAMES
+from polefuse.constants import DEADLINE_NS, FRAMES_PER_SECOND, MILLISECOND_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.clock.timing import DISTANT_ROUND_TRIP_NS, FrameTiming
 from polefuse.replication.interface import Decision, ProposalRequest
@@ -28,6 +29,8 @@ _POLE_OUTAGE_PROBE_FRAMES: Final = 10 * FRAMES_PER_SECOND
 _WARM_UP_FRAMES: Final = 3 * FRAMES_PER_SECOND
 # Warm-up grows by one frame per this much of the phase, so a worker gets its sectors one by one.
 _PHASE_PER_WARM_UP_FRAME_NS: Final = 4 * MILLISECOND_NS
+# A member still lacks CPU time this long after the start of a brief burst of steal time.
+_STEAL_BURST_FRAMES: Final = 3 * FRAMES_PER_SECOND
 # Only an owner starts an epoch, so one whose target is older than a peer's for this long yields.
 _TARGET_TIMEOUT_FRAMES: Final = 2 * FRAMES_PER_SECOND
 
@@ -56,6 +59,7 @@ class _Candidate(NamedTuple):
     is_unready: bool
     failure_frame: int  # of a failure that load does not explain, or NO_FRAME
     is_cold: bool  # it is warming up, or has sent nothing for a frame
+    is_last_resort: bool  # it has long needed relief, and would fuse hardly any frame in time
     is_cpu_bound: bool
     priority: int
     owner: Owner
@@ -80,12 +84,16 @@ class Ownership:
         self.owner_node: int | None = None
         self.takeover_count = 0
         self.can_own = self.can_write = True
+        self.priorities: tuple[int, ...] = ()  # the members as ordered by load, if they are
         self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
         self._timing = timing
         self._load = load
         self._poor_standbys: list[int] = []
+        self._slow_member: int | None = None  # unlike slow_node, even if a quorum needs it
+        self._newest_slow_member = -1, NO_FRAME  # and the frame in which it last was
+        self._lasting_frame = MAX_FRAME  # from which that is no longer due to a burst
         self._distant_nodes: set[int] = set()
         self._owners: dict[int, Owner] = {}  # of the frames that the stream has not reached
         self._unproposed_frames: set[int] = set()
@@ -96,14 +104,16 @@ class Ownership:
             _WARM_UP_FRAMES + self._timeline.phase_ns // _PHASE_PER_WARM_UP_FRAME_NS
         )
         self._streamed_frame = NO_FRAME
+        self._late_frame = NO_FRAME  # in which a slow member's group last decided a late frame
         self._warm_frame = MAX_FRAME
         self._outdated_frame = MAX_FRAME  # since which a reachable peer has a later target
 
     @property
     def avoided_nodes(self) -> list[int]:
         """The members that would be poor standbys. The more often one is listed, the poorer."""
-        node = self._membership.slow_node
-        return self._poor_standbys if node is None else [*self._poor_standbys, *[node] * 4]
+        if (node := self._slow_member) is not None:
+            return [*self._poor_standbys, *[node] * 4]
+        return self._poor_standbys or [*self.priorities[-1:]]
 
     @property
     def _is_streaming(self) -> bool:
@@ -116,6 +126,11 @@ class Ownership:
         if not self._is_streaming:
             self._warm_frame = self._timeline.get_current_frame() + self._warm_up_frame_count
         self._streamed_frame = decision.frame
+        if (
+            self._slow_member is not None
+            and self._timeline.get_age_ns(decision.frame) > DEADLINE_NS
+        ):
+            self._late_frame = self._timeline.get_current_frame()
         owner = self._owners.pop(decision.frame, None)
         self._unproposed_frames.discard(decision.frame)
         if owner is not None and decision.author != owner and decision.author is not None:
@@ -145,6 +160,9 @@ class Ownership:
 
     def report_starvation(self, frame: int) -> None:
         """Penalize this replica, which received no granted upload for frame."""
+        has_slow_peer = self._slow_member not in (None, self._membership.node)
+        if has_slow_peer and frame < self._late_frame + _INCIDENT_FRAMES:
+            return  # That peer's votes have delayed the grants.
         summaries = self._membership.get_current_summaries().values()
         if any(summary.health.starved_frame == NO_FRAME for summary in summaries):
             self._starvation.add_failure(frame)
@@ -192,6 +210,28 @@ class Ownership:
         if nodes:
             nodes = [node for node in membership.epochs.get_members(frame) if node in nodes]
         membership.slow_node = nodes[0] if len(nodes) == 1 and self.are_peers_ready(frame) else None
+        self._slow_member = node = self.find_slow_member(frame)
+        if node is not None:  # During a stall, no member is ready, and so none is the slow one.
+            previous_node, previous_frame = self._newest_slow_member
+            if node != previous_node or frame > previous_frame + _STEAL_BURST_FRAMES:
+                self._lasting_frame = frame + _STEAL_BURST_FRAMES
+            self._newest_slow_member = node, frame
+
+    def find_slow_member(self, frame: int) -> int | None:
+        """Return the member of frame that is shorter of CPU time than every other ready one."""
+        membership, load = self._membership, self._load
+        shortages = {
+            node: (peer.summary.health.lacks_cpu, peer.summary.health.needs_relief)
+            for node, peer in membership.peers.items()
+            if peer.summary.health.is_ready
+        }
+        if self._is_streaming:
+            shortages[membership.node] = load.lacks_cpu, load.needs_relief
+        if not any(map(any, shortages.values())):
+            return None
+        members = filter(membership.is_reachable, membership.epochs.get_members(frame))
+        nodes = sorted(filter(shortages.__contains__, members), key=shortages.__getitem__)
+        return nodes[-1] if len(nodes) > 1 and shortages[nodes[-2]] < shortages[nodes[-1]] else None
 
     def are_peers_ready(self, frame: int) -> bool:
         """Return whether every other member of frame is reachable and votes on current frames."""
@@ -217,6 +257,7 @@ class Ownership:
             is_busy=self._load.is_busy,
             round_trips_ns=[*self._timing.round_trips_ns.values()],
             lacks_cpu=self._load.lacks_cpu,
+            needs_relief=self._load.needs_relief,
         )
 
     def choose_next_owner(self, frame: int, is_ready: bool) -> Owner:
@@ -227,9 +268,8 @@ class Ownership:
         self.update_slow_node()
         candidates: list[_Candidate] = []
         has_slow_candidate = False
-        for priority, node in enumerate(
-            self._membership.epochs.get_members(frame + PLAN_LEAD_FRAMES)
-        ):
+        slow_member = self._slow_member
+        for priority, node in enumerate(self._sort_members(frame + PLAN_LEAD_FRAMES)):
             if node == self._membership.node:
                 owner, health = self._membership.identity, self.build_health(frame, is_ready)
                 failure_frame, is_slow = health.starved_frame, health.is_slow
@@ -240,9 +280,11 @@ class Ownership:
                 is_slow = health.is_slow or self._slowness[node].is_active(frame)
             else:
                 continue
-            if node == self._membership.slow_node:
-                failure_frame = frame
-            is_slow |= node in self._distant_nodes
+            if node == self._membership.slow_node:  # It is still better than one that has failed.
+                failure_frame = max(failure_frame, NO_FRAME + 1)
+            is_slow |= node in self._distant_nodes or node == slow_member
+            is_relieved = node == slow_member and health.needs_relief
+            is_last_resort = is_relieved and health.lacks_cpu and frame >= self._lasting_frame
             is_cpu_bound = is_slow or (health.is_busy and has_slow_candidate)
             is_unready, is_cold = not health.is_ready, frame < health.warm_frame
             if not (is_unready or is_cold) and failure_frame == NO_FRAME:
@@ -254,11 +296,57 @@ class Ownership:
                 )
                 if not (is_cpu_bound or is_cold):
                     return owner
-                has_slow_candidate |= is_cpu_bound
+                has_slow_candidate |= is_cpu_bound and not is_relieved
             candidates.append(
-                _Candidate(is_unready, failure_frame, is_cold, is_cpu_bound, priority, owner)
+                _Candidate(
+                    is_unready,
+                    failure_frame,
+                    is_cold,
+                    is_last_resort,
+                    is_cpu_bound,
+                    priority,
+                    owner,
+                )
             )
         return min(candidates).owner if candidates else self._membership.identity
+
+    def list_role_orders(self) -> list[tuple[int, ...]]:
+        """Return the reachable members as (owner, standby, third), and then the alternatives.
+
+        An alternative is an order that would take effect as priorities. The list is empty while
+        this replica knows no reachable owner.
+        """
+        membership, frame = self._membership, self._timeline.get_current_frame()
+        nodes = [*filter(membership.is_reachable, self._sort_members(frame))]
+        if self.owner_node not in nodes or not self._is_streaming:
+            return []
+        current = sorted(
+            nodes, key=lambda node: (node != self.owner_node, self.avoided_nodes.count(node))
+        )
+        healths = {node: item.health for node, item in membership.get_current_summaries().items()}
+        healths[membership.node] = self.build_health(frame, is_ready=True)
+        owners = {
+            node
+            for node, health in healths.items()
+            if health.is_ready
+            and health.warm_frame <= frame
+            and health.starved_frame == NO_FRAME
+            and node not in (self._slow_member, *self._distant_nodes)
+        }
+        count = self._poor_standbys.count
+        return [
+            tuple(current),
+            *(
+                order
+                for order in [*permutations(current)][1:]
+                if order[0] in owners and count(order[1]) <= count(order[-1])
+            ),
+        ]
+
+    def _sort_members(self, frame: int) -> tuple[int, ...]:
+        """Return the members of frame by priority. An order of other members does not apply."""
+        members = self._membership.epochs.get_members(frame)
+        return self.priorities if self.priorities and {*members} == {*self.priorities} else members
 
     def _record_miss(self, node: int, frame: int) -> None:
         """Count two close takeovers as a failure. A single one is a brief stall."""

@@ -71,7 +71,8 @@ class Proposer:
     """proposals holds the application's values for undecided frames, for use in later rounds.
 
     Among near members, the proposer writes its vote only after a peer's. Both votes then prove the
-    value, so either disk keeps the result: see journal/proposer-writes-last.md.
+    value, so either disk keeps the result: see journal/proposer-writes-last.md. If it cannot accept
+    its value as a witness, no vote is a proof, and it repeats phase 2 with Accept.is_decided.
     """
 
     def __init__(
@@ -152,7 +153,8 @@ class Proposer:
             if now_ns < hedge_ns and previous is not None and previous.epoch is epoch:
                 nodes = tuple({self._membership.node, *previous.weights})
                 if (slow_node := self._membership.slow_node) not in (None, self._membership.node):
-                    nodes = tuple(node for node in voters.nodes if node != slow_node)
+                    # If its vote was needed, the third member may have failed.
+                    nodes = tuple(key for key in voters.nodes if key != slow_node or key in nodes)
             request = self._build_accept(ballot, span, voters, nodes, ())
             expiry_ns = now_ns + ROUND_TIMEOUT_NS
             round_ = _Round(frame, frame + 1, ballot, epoch, voters, expiry_ns, request)
@@ -197,17 +199,14 @@ class Proposer:
         """Count a vote, and announce the decision on a quorum."""
         round_ = self._find_round(message.ballot, message.start)
         request = round_ and round_.request
-        if not (round_ and isinstance(request, Accept)):
+        if not (round_ and isinstance(request, Accept)) or message.is_decided != request.is_decided:
             return
-        if self._count_vote(round_, node, message):
+        if not self._count_vote(round_, node, message):
+            self._release_vote(round_, request)
+        elif _needs_proofs(request):
+            self._request_proofs(round_, request)
+        else:
             self._announce_decision(round_, request)
-        elif round_.is_vote_held:
-            own_node, weights = self._membership.node, round_.weights
-            if round_.voters.is_quorum({**weights, own_node: UNFENCED_WEIGHT}):
-                round_.is_vote_held = False
-                self._acceptor.receive_accept(
-                    own_node, request, UNFENCED_WEIGHT in weights.values()
-                )
 
     def receive_reject(self, _node: int, message: Reject) -> None:
         """End a preempted round shortly: the other two votes may still complete it."""
@@ -289,7 +288,7 @@ class Proposer:
         """
         if not prepared.voters.is_quorum(prepared.weights):
             fail_invariant(f"{prepared.ballot} proposes with only the promises {prepared.weights}")
-        nodes = prepared.voters.nodes
+        nodes = _list_acceptors(prepared, span)
         learners = nodes if self._membership.node in prepared.weights else ()
         incarnations = tuple(promise.incarnation for promise in prepared.promises.values())
         request = self._build_accept(prepared.ballot, span, prepared.voters, learners, incarnations)
@@ -330,24 +329,42 @@ class Proposer:
                 nodes = [node for node in nodes if node != self._membership.node]
                 if self._accept_locally(round_, round_.request):
                     round_.request = replace(round_.request, is_witnessed=True)
+                if _needs_proofs(round_.request):  # No peer may learn the value before them.
+                    round_.request = replace(round_.request, learners=())
             self._send_request(round_, nodes)
 
     def _accept_locally(self, round_: _Round, request: Accept) -> bool:
         """Accept request before any peer can, and return whether as a witness."""
-        if (
-            self._timing.may_hold_votes
-            and round_.start > self._fence.frame
-            and request.span.value.author is not None
+        may_hold = (
+            round_.start > self._fence.frame
+            and request.span.is_deliverable
             and round_.voters == Voters(round_.epoch.configuration.members)
-        ):
-            round_.is_vote_held = self._acceptor.hold_vote(request)
-            return round_.is_vote_held
-        return self._acceptor.receive_accept(self._membership.node, request)
+        )
+        writes_last = may_hold and self._timing.may_hold_votes
+        if not writes_last and self._acceptor.receive_accept(self._membership.node, request):
+            return True
+        round_.is_vote_held = may_hold and self._acceptor.hold_vote(request)
+        return round_.is_vote_held
+
+    def _release_vote(self, round_: _Round, request: Accept) -> None:
+        """Write the held vote if that completes a quorum, and if the disk accepts writes."""
+        node, weights = self._membership.node, round_.weights
+        if round_.is_vote_held and round_.voters.is_quorum({**weights, node: UNFENCED_WEIGHT}):
+            has_witness = UNFENCED_WEIGHT in weights.values()
+            round_.is_vote_held = not self._acceptor.receive_accept(node, request, has_witness)
+
+    def _request_proofs(self, round_: _Round, request: Accept) -> None:
+        """Repeat phase 2, whose quorum has decided a value that none of its votes proves."""
+        round_.request, round_.retransmit_count = replace(request, is_decided=True), 0
+        round_.weights, round_.losses, round_.only_voter = {}, {}, None
+        round_.is_vote_held = False
+        self._send_request(round_, round_.voters.nodes)
 
     def _retransmit_request(self, round_: _Round) -> None:
         nodes = {*round_.voters.nodes} - round_.weights.keys()
-        if round_.is_vote_held:
+        if round_.is_vote_held and isinstance(round_.request, Accept):
             nodes.discard(self._membership.node)
+            self._release_vote(round_, round_.request)
         if not round_.retransmit_count and isinstance(round_.request, Accept):
             nodes = nodes.difference(round_.request.learners) or nodes
             weight = round_.weights.get(self._membership.node)
@@ -409,6 +426,24 @@ class Proposer:
             nodes -= {*members}.intersection(request.learners)
         decided = Decided(len(membership.epochs.items), membership.epochs.checksum, [span])
         self._outbox.send_message(nodes, decided)
+
+
+def _needs_proofs(request: Accept) -> bool:
+    """Return whether the value may be delivered, although the votes for request are no proofs."""
+    is_proven = request.is_decided or (request.is_witnessed and not request.sealed_groups)
+    return not is_proven and request.span.is_deliverable
+
+
+def _list_acceptors(prepared: _Round, span: Span) -> tuple[int, ...]:
+    """Return the voters of phase 2. One that is no witness cannot help a quorum of witnesses.
+
+    Its vote would prove nothing, so it gets the decision instead.
+    """
+    restarted = {key for key, item in prepared.promises.items() if span.start < item.witness_frame}
+    weights = {node: item for node, item in prepared.weights.items() if node not in restarted}
+    if not prepared.voters.is_quorum(weights):
+        return prepared.voters.nodes
+    return tuple(node for node in prepared.voters.nodes if node not in restarted)
 
 
 def _may_replace_damage(round_: _Round, start: int, stop: int) -> bool:

@@ -29,7 +29,7 @@ from polefuse.replication.limits import (
     STARTUP_HEARTBEAT_INTERVAL_NS,
 )
 from polefuse.replication.load.circuit_breaker import CircuitBreaker
-from polefuse.replication.load.worker_load import WorkerLoad
+from polefuse.replication.load.worker_load import LATEST_TAKEOVER_NS, WorkerLoad
 from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Accept, DecisionRequest, Prepare, Promise
@@ -86,6 +86,7 @@ class TakeoverScheduler:
         self._load = load
         self._frames: dict[int, _OpenFrame] = {}
         self._owner_decision = 0, 0  # the latest frame that its owner decided, and when
+        self._newest_owner = _NO_OWNER  # that a live decision has named
         self._sweep_frame = 0  # during an overload, the frames up to it are taken over together
 
     def reset_deadline(self) -> None:
@@ -104,12 +105,14 @@ class TakeoverScheduler:
         if (ballot, phase) > state.progress:
             state.progress = ballot, phase
             if ballot.number != OWNER_BALLOT_NUMBER:
-                state.hold_ns = self._timeline.now.monotonic_ns + self._timing.timeout_ns
+                state.hold_ns = self._timeline.now.monotonic_ns + self._timing.round_timeout_ns
 
     def observe_reject(self, frame: int) -> None:
-        """Retry frame as soon as this replica's preempted round has ended."""
+        """Retry frame once this replica's preempted round has ended, and the other one can have."""
         if state := self._frames.get(frame):
             state.due_offset_ns = 0
+            hold_ns = self._timeline.now.monotonic_ns + self._load.queued_round_ns
+            state.hold_ns = max(state.hold_ns, hold_ns)
 
     def observe_promise(self, promise: Promise) -> None:
         """Do step 2 of a takeover if promise answers its step 1."""
@@ -137,6 +140,12 @@ class TakeoverScheduler:
         state, self.deadline_ns = self._frames.pop(span.start, None), 0
         if span.start >= self._timeline.get_first_live_frame():
             self._breaker.record_live_decision()
+        self._newest_owner = span.value.next_owner or self._newest_owner
+        named = self._frames.get(named_frame := span.start + PLAN_LEAD_FRAMES)
+        if named and span.value.next_owner and self._timeline.get_age_ns(named_frame) > DEADLINE_NS:
+            # The frame is late anyway, and its owner needs the time to propose it.
+            hold_ns = self._timeline.now.monotonic_ns + self._timing.round_timeout_ns
+            named.hold_ns = max(named.hold_ns, hold_ns)
         if state is None or not state.receivers:
             return
         now_ns = self._timeline.now.monotonic_ns
@@ -147,7 +156,8 @@ class TakeoverScheduler:
             return
         # Like that of a silent owner, a requested decision would measure this replica's timeout.
         if now_ns > close_ns and not state.is_decision_requested:
-            self._timing.add_duration(now_ns - close_ns)
+            is_own = span.value.author == self._membership.identity
+            self._timing.add_duration(now_ns - close_ns, is_own)
 
     def take_over_frames(self) -> None:
         """Start the rounds that are due, and set deadline_ns."""
@@ -202,6 +212,8 @@ class TakeoverScheduler:
             return state.hold_ns
         if self._load.is_backlogged and self._has_active_proposer(frame, state):
             return now_ns + 2 * PEER_CHECK_INTERVAL_NS
+        if state.owner is _NO_OWNER and not state.attempt_count and self._is_stalled(frame):
+            return now_ns + FRAME_PERIOD_NS
         last_turn_ns = self._compute_last_turn_ns(frame, state, members)
         due_ns = min(capture_ns + self._compute_due_offset_ns(frame, state), last_turn_ns)
         if now_ns < due_ns:
@@ -226,7 +238,7 @@ class TakeoverScheduler:
                 return late_ns
         prepare = self._proposer.start_prepare(frame, frame + 1, epoch, skipped_nodes)
         state.prepare = prepare if skipped_nodes else None
-        state.hold_ns = now_ns + (self._timing.timeout_ns << state.attempt_count)
+        state.hold_ns = now_ns + (self._timing.round_timeout_ns << state.attempt_count)
         state.attempt_count += 1
         self._breaker.record_round(frame)
         return NEVER_NS
@@ -262,6 +274,7 @@ class TakeoverScheduler:
             return offset_ns
         # Queues lengthen the measured durations, but the other sectors reveal a failure sooner.
         failure_ns = self._load.find_failure_ns(owner_node) - self._timeline.get_capture_ns(frame)
+        failure_ns = min(failure_ns, LATEST_TAKEOVER_NS) if self._load.is_shedding else failure_ns
         return min(offset_ns, timing.compute_failure_offset_ns(close_ns, failure_ns))
 
     def _is_owner_busy(self, frame: int, state: _OpenFrame) -> bool:
@@ -269,8 +282,8 @@ class TakeoverScheduler:
         node, timeline = state.owner.node, self._timeline
         if node == self._membership.slow_node or self._is_retry(frame, state):
             return False
-        is_late = timeline.get_age_ns(frame) + 2 * self._timing.work_ns > DEADLINE_NS
-        return self._load.should_wait_for(node, timeline.now.monotonic_ns, is_late)
+        now_ns, age_ns = timeline.now.monotonic_ns, timeline.get_age_ns(frame)
+        return self._load.should_wait_for_owner(node, now_ns, age_ns)
 
     def _has_active_proposer(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether a round would preempt a replica that is only waiting for CPU time.
@@ -302,6 +315,14 @@ class TakeoverScheduler:
         is_late = self._is_too_late(frame)
         owned_frame, decision_ns = self._owner_decision
         return is_late and owned_frame < frame and now_ns < decision_ns + LATEST_PROPOSAL_NS
+
+    def _is_stalled(self, frame: int) -> bool:
+        """Return whether a commit in progress may yet give frame to a peer that has its result."""
+        node = self._newest_owner.node
+        if node == self._membership.node or not self._membership.is_reachable(node):
+            return False
+        states = (self._frames.get(key) for key in range(frame - PLAN_LEAD_FRAMES, frame + 1))
+        return any(item and item.progress[0].node == node for item in states)
 
     def _is_owner_silent(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether the owner has missed an earlier frame, and is still silent."""

@@ -6,6 +6,7 @@ from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.clock.timing import FrameTiming
 from polefuse.replication.limits import LIVE_FRAMES, ROUND_TIMEOUT_NS
+from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.membership.group_view import Membership
 
 # The time for the queues to drain, and for one round to decide the missed frames.
@@ -25,12 +26,16 @@ class CircuitBreaker:
         resume_frame: No earlier frame is taken over.
     """
 
-    def __init__(self, timeline: Timeline, membership: Membership, timing: FrameTiming) -> None:
+    def __init__(
+        self, timeline: Timeline, membership: Membership, timing: FrameTiming, load: WorkerLoad
+    ) -> None:
         self.resume_frame = 0
         self._timeline = timeline
         self._membership = membership
         self._timing = timing
+        self._load = load
         self._round_count = self._decision_count = 0
+        self._awaits_cpu = False  # This member resumes first, and was short of time.
 
     @property
     def is_suspended(self) -> bool:
@@ -48,7 +53,13 @@ class CircuitBreaker:
         if self._round_count >= LIVE_FRAMES and is_congested:
             factor = 1 if self._membership.has_top_priority(frame) else _STANDBY_FACTOR
             self.resume_frame = frame + factor * _SUSPENSION_FRAMES
+            self._awaits_cpu = factor == 1 and self._load.is_short_of_time
             self._round_count = self._decision_count = 0
+
+    def check_load(self) -> None:
+        """End a suspension whose cause was a shortage of CPU time that is over."""
+        if self._awaits_cpu and self._load.has_idle_core:
+            self.resume_frame, self._awaits_cpu = 0, False
 
     def record_live_decision(self) -> None:
         """Note that some replica's round has finished in time."""

@@ -6,18 +6,18 @@ Every threshold on load is in this module. The others only act on its answers.
 from collections import deque
 from collections.abc import Callable
 from enum import IntEnum
-from typing import Final, NamedTuple
+from statistics import fmean
+from typing import Final
 
 from polefuse.constants import (
     DEADLINE_NS,
     FRAME_PERIOD_NS,
     MILLISECOND_NS,
-    PLAN_HORIZON_FRAMES,
-    PLAN_LEAD_FRAMES,
     SECOND_NS,
 )
 from polefuse.replication.history.copy_budget import CopyBudget
-from polefuse.replication.limits import LATEST_PROPOSAL_NS, NEVER_NS
+from polefuse.replication.limits import GRANT_HORIZON_FRAMES, LATEST_PROPOSAL_NS, NEVER_NS
+from polefuse.replication.load.fair_share import FrameCredit
 from polefuse.replication.load.work_meter import WorkMeter, WorkSample
 
 
@@ -27,7 +27,7 @@ class LoadLevel(IntEnum):
     NORMAL = 0
     BUSY = 1  # reads and surplus subscribers get only their minimum share
     ECONOMY = 2  # history copying gets no share, and plans are cheaper
-    SATURATED = 3  # plans are the cheapest, and sectors move to members that have time
+    SATURATED = 3  # plans are the cheapest, and running peers get no help
     OVERLOADED = 4  # some frames abstain
 
 
@@ -40,39 +40,46 @@ _HOLD_NS: Final = 2 * SECOND_NS
 _SMOOTHING: Final = 0.25
 # A worker that takes over a frame expects this multiple of its utilization.
 _FAILOVER_FACTOR: Final = 1.35
+# From this utilization, a failover to a worker that is also slowed can saturate it.
+_EXPOSED_UTILIZATION: Final = 0.5
 _MIN_BACKGROUND_SHARE: Final = 0.05
 _MIN_STOLEN_SHARE: Final = 0.3
-# The range of latest_fusion_offset_ns. A radio spike alone can delay a close until the first.
-_MIN_FUSION_LIMIT_NS: Final = 150 * MILLISECOND_NS
-_MIN_QUEUED_FUSION_LIMIT_NS: Final = 130 * MILLISECOND_NS
-_MAX_FUSION_LIMIT_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
+# Of the stolen share to the utilization.
+_SEVERE_STEAL_RATIO: Final = 0.45
+_FIRST_RELIEF_HOLD_NS, _MAX_RELIEF_HOLD_NS = 2 * _HOLD_NS, 8 * _HOLD_NS
+_MAX_SLOWDOWN: Final = 1.3  # of a worker that has its core to itself
+# A frame is fused only if it can be decided by the first offset, and can start by the second.
+_LATEST_DECISION_NS: Final = DEADLINE_NS - 15 * MILLISECOND_NS
+_LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
+# In an overload, a standby can still abstain on time if it starts by this offset from capture.
+LATEST_TAKEOVER_NS: Final = 180 * MILLISECOND_NS
+# Below this frame_share, the fused frames leave time for that, unless they start by this offset.
+_DEEP_OVERLOAD_SHARE, _MIN_FUSION_LIMIT_NS = 0.75, 130 * MILLISECOND_NS
+# A fusion that seeds its slots first, with its commit, as a multiple of a usual fusion.
+_SEEDING_FACTOR: Final = 3
 _CLOSE_MARGIN_NS: Final = 25 * MILLISECOND_NS
-# A queue that will be this long when the next plan takes effect threatens the deadline.
-_MAX_LAG_NS: Final = 110 * MILLISECOND_NS
 # A backlog lasts this long after its latest sign.
 _BACKLOG_HOLD_NS: Final = 2 * DEADLINE_NS
-# Shedding aims at a utilization in this range. It is lower while peers delay the commits.
-_MIN_TARGET, _MAX_TARGET = 0.3, 0.98
-_TARGET_DECREASE: Final = 0.9  # a factor, applied once per episode of high latency
-_TARGET_INCREASE: Final = 0.002  # per frame period
-_HIGH_LATENCY_NS: Final = 230 * MILLISECOND_NS
-# Above the first lag, more frames are shed at once, so that the queue drains within the second.
-_QUEUE_LAG_NS, _DRAIN_NS = 40 * MILLISECOND_NS, 400 * MILLISECOND_NS
-# Costs relative to a result under a normal plan. An error changes only the speed of control.
-_ABSTAIN_COST, _MINIMAL_PLAN_COST = 0.5, 0.7
-_COST_INTERVAL_COUNT: Final = 8
-# Of planned_share per frame period. A frame is served only if five plans in a row include it.
-_MAX_SHARE_INCREASE, _MAX_SHARE_DECREASE = 0.05, 0.0125
+# Shedding aims at this utilization. It drains a queue above the first lag within the second time.
+_TARGET_UTILIZATION: Final = 0.99
+_TARGET_LAG_NS, _DRAIN_NS = 25 * MILLISECOND_NS, 500 * MILLISECOND_NS
+_MAX_GROWTH: Final = 0.6  # of the queue per unit of time, beyond which a stall is its cause
+# Relative to a result. An error changes only the speed of control.
+_ABSTAIN_COST: Final = 0.5
+# After this many late decisions in a row, even the uploads of shed frames are too much.
+_MAX_LATE_COUNT: Final = 12
+# Per interval, while decisions are on time. Admission refuses the frames that a queue makes late.
+_MAX_SHARE_DECREASE: Final = 0.06
+_DEMAND_INTERVAL_COUNT: Final = 4
+# Frames are shed in advance after a shortage in this many of GRANT_HORIZON_FRAMES intervals, or
+# after as many late decisions in a row. A plan acts that late, so it would outlast a briefer one.
+_MIN_SHORTAGE_COUNT: Final = 6
+_MIN_SHORTAGE_LAG_NS: Final = 50 * MILLISECOND_NS  # A queue this long counts like a refusal.
+_COMMIT_SAMPLE_COUNT: Final = 5
+# Poles upload for this much more than the recent frame_share, so that it can rise at once.
+_PLAN_HEADROOM: Final = 0.05
 # A peer that has several sectors in common with a busy worker sends at least this often.
 _MAX_MESSAGE_GAP_NS: Final = 50 * MILLISECOND_NS
-
-
-class _Demand(NamedTuple):
-    """What one interval has asked of the worker."""
-
-    cpu_share: float  # above 1 if the queue grew
-    lasting_cpu_share: float  # the same, once the cheapest plans are in effect
-    relative_cost: float  # of its frames, where 1 stands for results only
 
 
 class WorkerLoad:
@@ -83,6 +90,9 @@ class WorkerLoad:
         frame_share: The share of frames to fuse now.
         planned_share: The share of frames for which poles upload. It ignores brief queues.
         lacks_cpu: Whether much of the worker's CPU time is being taken from it.
+        needs_relief: Whether it has recently lost about half. Its peers then fuse its frames and
+            serve its subscribers even if they are busy: see journal/slow-survivor.md.
+        commit_ns: The decaying maximum of the time from an own proposal to its decision.
     """
 
     def __init__(
@@ -93,21 +103,31 @@ class WorkerLoad:
         self.level = LoadLevel.NORMAL
         self.utilization = 0.0
         self.frame_share = self.planned_share = 1.0
-        self.lacks_cpu = False
+        self.lacks_cpu = self.needs_relief = False
+        self.commit_ns = 0
+        self.credit = FrameCredit()
         self.copy_budget = CopyBudget()
         self.meter = WorkMeter(read_runnable_ns, read_cpu_ns)
-        self._sample = WorkSample(0.0, 0.0, 0, 0.0)  # of the previous interval
-        self._demands = deque[_Demand](maxlen=_COST_INTERVAL_COUNT)
-        self._frame_shares = deque([1.0], PLAN_HORIZON_FRAMES)  # The lowest is in effect.
-        self._frame_count, self._served_sum = 0, 0.0  # of this interval's proposals
-        self._commit_ns = 0  # the decaying maximum of the time from a close to its decision
+        self._sample = WorkSample(0.0, 0.0, 0.0)  # of the previous interval
+        # Of the recent intervals: the CPU share that they asked for, and their served share.
+        self._demands = deque[tuple[float, float]](maxlen=_DEMAND_INTERVAL_COUNT)
+        self._frame_shares = deque([1.0], GRANT_HORIZON_FRAMES)
+        # Of the recent intervals: whether a saturated worker had a queue, or shed a frame.
+        self._shortages = deque([False], GRANT_HORIZON_FRAMES)
+        self._is_shortage_lasting = False
+        self._refusals = deque([False], GRANT_HORIZON_FRAMES)  # of the recent intervals
+        self._commits_ns = deque([0] * _COMMIT_SAMPLE_COUNT, _COMMIT_SAMPLE_COUNT)
+        self._slow_commit_ns = 0  # the second longest of them
+        self._frame_count = self._fused_count = 0  # of this interval's proposals
         self._level_ends_ns = dict.fromkeys(_THRESHOLDS, 0)
-        self._target, self._affordable_share = _MAX_TARGET, 1.0
-        self._saturated_count = 0  # of consecutive intervals
-        self._is_threatened = False  # The deadline of an own frame was at risk in this interval.
-        self._was_late = False  # an own decision, in the previous interval
-        self._latency_ns = 0  # the highest of an own decision in this interval
-        self._backlog_end_ns = self._steal_end_ns = self._contention_end_ns = self._delay_ns = 0
+        self._late_count = 0  # of consecutive decisions
+        self._lag_sum_ns = self._lag_ns = 0  # of this interval's closes; the previous one's mean
+        self._timer_lags_ns = 0, 0  # at the ends of the last two intervals
+        self._has_refusal = False  # A frame of this interval was too late to be fused.
+        self._onset_end_ns = 0  # Until then, a new saturation may still deepen.
+        self._backlog_end_ns = self._steal_end_ns = self._contention_end_ns = 0
+        self._relief_hold_ns, self._relief_end_ns = _FIRST_RELIEF_HOLD_NS, -NEVER_NS
+        self._steal_ratio = 0.0  # of stolen_share to utilization, while busy and lacking CPU time
         self._message_times_ns: dict[int, int] = {}  # by node, of its latest
         self._message_gaps_ns: dict[int, int] = {}  # by node, a decaying maximum
 
@@ -129,14 +149,9 @@ class WorkerLoad:
         return max(_THRESHOLDS[LoadLevel.SATURATED] - self.utilization, 2 * _MIN_BACKGROUND_SHARE)
 
     @property
-    def prefers_other_owner(self) -> bool:
-        """Whether saturation has lasted long enough for equally busy peers to have said so."""
-        return self.utilization > _THRESHOLDS[LoadLevel.SATURATED] or self.lacks_cpu
-
-    @property
     def is_busy(self) -> bool:
         """Whether this worker needs cheaper plans, and has no time for more sectors."""
-        return self.level >= LoadLevel.ECONOMY
+        return self.level >= LoadLevel.ECONOMY or self.is_short_of_time
 
     @property
     def is_shedding(self) -> bool:
@@ -144,9 +159,20 @@ class WorkerLoad:
         return self.level is LoadLevel.OVERLOADED
 
     @property
+    def has_competing_frames(self) -> bool:
+        """Whether sectors must take turns. One phase can overflow on a worker that has time."""
+        return self.is_shedding or (self.is_busy and sum(self._refusals) >= _MIN_SHORTAGE_COUNT)
+
+    @property
     def has_failover_queues(self) -> bool:
         """Whether the load of a failover would make this worker busy."""
         return _FAILOVER_FACTOR * self.utilization > _THRESHOLDS[LoadLevel.BUSY]
+
+    @property
+    def needs_prompt_plans(self) -> bool:
+        """Whether a failover or an overload could need cheaper plans at once."""
+        is_exposed = self.utilization > _EXPOSED_UTILIZATION
+        return self.is_short_of_time or (is_exposed and not self.is_busy)
 
     @property
     def is_backlogged(self) -> bool:
@@ -161,19 +187,49 @@ class WorkerLoad:
         return is_contended or self.level >= LoadLevel.SATURATED
 
     @property
+    def has_idle_core(self) -> bool:
+        """Whether this worker has time now, and gets its core when it needs it."""
+        return (
+            self.utilization < _THRESHOLDS[LoadLevel.BUSY] and self.meter.slowdown < _MAX_SLOWDOWN
+        )
+
+    @property
+    def queued_round_ns(self) -> int:
+        """What both phases of a peer's round may take if it is as short of time as this worker."""
+        return 2 * self.commit_ns if self.is_short_of_time else 0
+
+    @property
     def latest_fusion_offset_ns(self) -> int:
         """The offset from capture after which a frame abstains instead of being fused."""
-        if not (self.is_busy and (queue_ns := self.meter.queue_ns)) or self.lacks_cpu:
-            return self.latest_close_offset_ns + _CLOSE_MARGIN_NS
-        # The frames behind this one in the queue would be later still.
-        offset_ns = _MAX_FUSION_LIMIT_NS - self._commit_ns - queue_ns // 2
-        return max(offset_ns, _MIN_QUEUED_FUSION_LIMIT_NS)
+        if self.is_shedding or self._is_shortage_lasting:
+            duration_ns = self.meter.slow_fusion_ns + self.commit_ns
+        else:  # A brief stall says little about the next fusion and commit.
+            is_queued = self.level >= LoadLevel.ECONOMY
+            duration_ns = self.meter.fusion_ns + self._slow_commit_ns * is_queued
+        if self.meter.interval_start_ns < self._onset_end_ns:
+            duration_ns += self.meter.timer_lag_ns  # The frames behind would be later still.
+        offset_ns = min(_LATEST_DECISION_NS - duration_ns, _LATEST_FUSION_NS)
+        if self.frame_share < _DEEP_OVERLOAD_SHARE:
+            return min(offset_ns, max(LATEST_TAKEOVER_NS - duration_ns, _MIN_FUSION_LIMIT_NS))
+        return offset_ns
+
+    @property
+    def latest_seeding_offset_ns(self) -> int:
+        """latest_fusion_offset_ns for a frame that continues from another replica's result."""
+        duration_ns = min(_SEEDING_FACTOR * self.meter.fusion_ns, FRAME_PERIOD_NS)
+        return min(_LATEST_DECISION_NS - duration_ns, self.latest_fusion_offset_ns)
 
     @property
     def latest_close_offset_ns(self) -> int:
         """The offset from capture until which a frame can wait for uploads, and still be fused."""
-        offset_ns = _MAX_FUSION_LIMIT_NS - self._commit_ns * self.is_busy
-        return max(offset_ns, _MIN_FUSION_LIMIT_NS) - _CLOSE_MARGIN_NS
+        return self.latest_fusion_offset_ns - _CLOSE_MARGIN_NS
+
+    def is_next_timer_late(self, age_ns: int, close_offset_ns: int) -> bool:
+        """Return whether another timer would refuse a frame of age_ns, due at close_offset_ns."""
+        if self.is_shedding:
+            return age_ns + self.meter.timer_lag_ns > self.latest_fusion_offset_ns
+        lag_ns = min(self.meter.timer_lag_ns, *self._timer_lags_ns)  # not a single pause
+        return self.is_short_of_time and close_offset_ns + lag_ns > _LATEST_FUSION_NS
 
     def should_wait_for(self, node: int, now_ns: int, is_late: bool = False) -> bool:
         """Return whether node is probably only as late as this worker, so that it needs no help.
@@ -183,10 +239,17 @@ class WorkerLoad:
         """
         if not self.is_short_of_time or node not in self._message_times_ns:
             return False
-        is_recent = now_ns < self._message_times_ns[node] + _MAX_MESSAGE_GAP_NS
-        return is_recent or (
+        silence_ns = now_ns - self._message_times_ns[node]
+        # A peer with few sectors in common is often silent, but not for a frame that it owns.
+        is_late &= silence_ns < FRAME_PERIOD_NS + 2 * self.meter.timer_lag_ns
+        return silence_ns < _MAX_MESSAGE_GAP_NS or (
             (is_late or self.is_backlogged) and now_ns < self.find_failure_ns(node)
         )
+
+    def should_wait_for_owner(self, node: int, now_ns: int, age_ns: int) -> bool:
+        """Return should_wait_for, for the owner of an overdue frame of age_ns."""
+        is_late = age_ns + self.meter.timer_lag_ns > _LATEST_FUSION_NS  # even for an abstain
+        return self.should_wait_for(node, now_ns, is_late)
 
     def find_failure_ns(self, node: int) -> int:
         """Return the time from which node has probably failed, unless it sends another message."""
@@ -214,19 +277,25 @@ class WorkerLoad:
         if gap_ns >= self._message_gaps_ns.get(node, 0):
             self._message_gaps_ns[node] = min(gap_ns, LATEST_PROPOSAL_NS)
 
-    def record_proposal(self, has_uploads: bool, is_fused: bool, age_ns: int) -> None:
-        """Record a frame that this worker closes age_ns after its capture."""
+    def record_proposal(self, is_fused: bool, age_ns: int, lag_ns: int) -> None:
+        """Record a frame that closes age_ns after its capture, and lag_ns after it was due."""
         self._frame_count += 1
-        self._served_sum += (has_uploads + is_fused) / 2
-        self._is_threatened |= age_ns > self.latest_fusion_offset_ns
+        self._fused_count += is_fused
+        self._lag_sum_ns += lag_ns
+        self._has_refusal |= age_ns > self.latest_fusion_offset_ns
+        if age_ns > _LATEST_FUSION_NS and self.is_shedding:  # Even abstains are nearly late.
+            self.frame_share = 0.0
 
-    def record_decision(self, age_ns: int, commit_ns: int | None) -> None:
-        """Record a decision age_ns after capture, and commit_ns after this worker proposed it."""
-        if commit_ns is not None:
-            self._commit_ns = max(min(commit_ns, FRAME_PERIOD_NS), self._commit_ns * 7 // 8)
-            self._latency_ns = max(self._latency_ns, age_ns)
+    def record_decision(self, now_ns: int, age_ns: int, close_ns: int | None) -> None:
+        """Record a decision age_ns after capture, of a frame closed here at close_ns."""
+        if close_ns is not None:
+            commit_ns = min(now_ns - self.meter.get_proposal_ns(close_ns), FRAME_PERIOD_NS)
+            self.commit_ns = max(commit_ns, self.commit_ns * 7 // 8)
+            self._commits_ns.append(commit_ns)
+            self._slow_commit_ns = sorted(self._commits_ns)[-2]
         if age_ns > DEADLINE_NS:
             self._backlog_end_ns = self.meter.interval_start_ns + _BACKLOG_HOLD_NS
+        self._late_count = (self._late_count + 1) * (age_ns > DEADLINE_NS)
 
     def record_takeover(self, now_ns: int) -> None:
         """Shed for the load of a failover before it arrives, since plans act only frames later."""
@@ -238,65 +307,79 @@ class WorkerLoad:
         previous, sample = self._sample, self.meter.finish_interval(now_ns)
         self._sample, sustained = sample, WorkSample._make(map(min, previous, sample))
         self.utilization += _SMOOTHING * (sample.utilization - self.utilization)
-        is_busy = sample.utilization > _THRESHOLDS[LoadLevel.ECONOMY]
-        if sustained.stolen_share > _MIN_STOLEN_SHARE and (is_busy or self.lacks_cpu):
-            self._steal_end_ns = now_ns + _HOLD_NS
-        self.lacks_cpu = now_ns < self._steal_end_ns
+        self._update_steal(now_ns, sample, sustained)
         if sustained.stolen_share > max(sustained.utilization / 2, _MIN_STOLEN_SHARE / 3):
             self._contention_end_ns = now_ns + _HOLD_NS
-        self._add_demand(sample.utilization + max(sustained.lag_growth, 0))
-        self._update_shares(sample, sustained.lag_growth)
-        self._update_target(now_ns)
-        self._is_threatened, self._latency_ns = False, 0
+        self._timer_lags_ns = self._timer_lags_ns[1], self.meter.timer_lag_ns
+        self._update_shares(sample, sustained)
         is_saturated = sustained.utilization > _THRESHOLDS[LoadLevel.SATURATED]
         self._update_level(now_ns, sustained.utilization if is_saturated else self.utilization)
+        self.meter.has_long_pauses = self.is_short_of_time
         self._message_gaps_ns = {key: gap * 7 // 8 for key, gap in self._message_gaps_ns.items()}
 
-    def _update_shares(self, sample: WorkSample, lag_growth: float) -> None:
-        """Serve the frames that fit, from the first threat to a deadline until all of them fit."""
-        expected_lag_ns = sample.lag_ns + PLAN_LEAD_FRAMES * FRAME_PERIOD_NS * lag_growth
-        is_late = self._latency_ns > DEADLINE_NS and self.is_short_of_time
-        is_threatened = self._is_threatened or (lag_growth > 0 and expected_lag_ns > _MAX_LAG_NS)
-        if is_threatened or is_late or self.is_shedding:
-            self._update_affordable_share(is_threatened or is_late)
-        self.frame_share, self.planned_share = 1.0, self._affordable_share
-        was_late, self._was_late = self._was_late, is_late
-        if is_late and (was_late or self.is_shedding):
-            self.frame_share = 0.0
-        elif is_late or (is_threatened and sample.lag_ns > _QUEUE_LAG_NS):
-            demands = [(item.cpu_share, item.relative_cost) for item in self._demands]
-            self.frame_share = _compute_frame_share(demands[-2:], 1 - sample.lag_ns / _DRAIN_NS)
-        if is_late and self._latency_ns > LATEST_PROPOSAL_NS:  # No grant would arrive in time.
-            self.planned_share = 0.0
-        self._frame_shares.append(min(self.frame_share, self.planned_share))
+    def _update_steal(self, now_ns: int, sample: WorkSample, sustained: WorkSample) -> None:
+        """A relieved worker loses little time, so the end of its relief backs off."""
+        is_busy = sample.utilization > _THRESHOLDS[LoadLevel.BUSY]
+        if sustained.stolen_share > _MIN_STOLEN_SHARE and (is_busy or self.lacks_cpu):
+            self._steal_end_ns = now_ns + _HOLD_NS
+        lacked_cpu, self.lacks_cpu = self.lacks_cpu, now_ns < self._steal_end_ns
+        if is_busy and self.lacks_cpu:
+            weight = _SMOOTHING / 2 if lacked_cpu else 1
+            ratio = sample.stolen_share / sample.utilization
+            self._steal_ratio += weight * (ratio - self._steal_ratio)
+        min_share = max(_SEVERE_STEAL_RATIO * sample.utilization, _MIN_STOLEN_SHARE / 3)
+        if self._steal_ratio <= _SEVERE_STEAL_RATIO:
+            self._relief_end_ns = min(self._relief_end_ns, now_ns)
+        elif self.needs_relief and sample.stolen_share > min_share:
+            self._relief_end_ns = now_ns + self._relief_hold_ns
+        elif self.lacks_cpu and not self.needs_relief:
+            is_repeat = now_ns < self._relief_end_ns + _MAX_RELIEF_HOLD_NS
+            hold_ns = 2 * self._relief_hold_ns if is_repeat else _FIRST_RELIEF_HOLD_NS
+            self._relief_hold_ns = min(hold_ns, _MAX_RELIEF_HOLD_NS)
+            self._relief_end_ns = now_ns + self._relief_hold_ns
+        self.needs_relief = now_ns < self._relief_end_ns
 
-    def _update_affordable_share(self, is_urgent: bool) -> None:
-        """Time and served frames are both measured, so the delay of plans causes no overshoot."""
-        demands = [(item.lasting_cpu_share, item.relative_cost) for item in self._demands]
-        share, previous = _compute_frame_share(demands, self._target), self._affordable_share
-        if self.utilization > self._target / 3:  # Otherwise the overload has ended.
-            share = min(share, previous + _MAX_SHARE_INCREASE)
-        self._affordable_share = share if is_urgent else max(share, previous - _MAX_SHARE_DECREASE)
+    def _update_shares(self, sample: WorkSample, sustained: WorkSample) -> None:
+        """Serve the frames that fit, from a lasting shortage until all of them fit.
 
-    def _update_target(self, now_ns: int) -> None:
-        """Lower the target if shedding has settled, and decisions are still nearly late."""
-        if not self.is_shedding or self._latency_ns <= _HIGH_LATENCY_NS:
-            self._target = min(self._target + _TARGET_INCREASE, _MAX_TARGET)
-            return
-        is_new = now_ns > self._delay_ns + _BACKLOG_HOLD_NS
-        if is_new and self._saturated_count > _HOLD_NS // FRAME_PERIOD_NS:
-            self._target = max(_TARGET_DECREASE * min(self._target, self.utilization), _MIN_TARGET)
-        self._delay_ns = now_ns
-
-    def _add_demand(self, cpu_share: float) -> None:
-        served_share = min(self._frame_shares)
+        Time and served frames are both measured, so the delay of plans causes no overshoot.
+        """
+        share = served_share = self.frame_share
         if self._frame_count:
-            served_share = self._served_sum / self._frame_count
-        self._frame_count, self._served_sum = 0, 0.0
-        self._saturated_count = self._saturated_count + 1 if self.is_short_of_time else 0
-        plan_cost = _MINIMAL_PLAN_COST if self._saturated_count < PLAN_HORIZON_FRAMES else 1
-        relative_cost = _ABSTAIN_COST + (1 - _ABSTAIN_COST) * served_share
-        self._demands.append(_Demand(cpu_share, plan_cost * cpu_share, relative_cost))
+            served_share = self._fused_count / self._frame_count
+        # The demand exceeds the utilization while the queue grows.
+        lag_ns = self._lag_sum_ns // self._frame_count if self._frame_count else self._lag_ns
+        growth, self._lag_ns = min((lag_ns - self._lag_ns) / FRAME_PERIOD_NS, _MAX_GROWTH), lag_ns
+        demand = max(sample.utilization, sample.runnable_share) + max(growth, -_MAX_GROWTH)
+        if share == 1 and self.meter.interval_start_ns < self._onset_end_ns:
+            self._demands.clear()  # The earlier intervals had less work.
+        self._demands.append((demand, served_share))
+        lasting_demand = max(sustained.utilization, sustained.runnable_share)
+        is_saturated = lasting_demand > _THRESHOLDS[LoadLevel.SATURATED]
+        has_queue = self._has_refusal or lag_ns > _MIN_SHORTAGE_LAG_NS
+        self._refusals.append(self._has_refusal)
+        self._shortages.append(share < 1 or (is_saturated and has_queue))
+        shortage_count = max(sum(self._shortages), self._late_count)
+        self._is_shortage_lasting = shortage_count >= _MIN_SHORTAGE_COUNT
+        may_start = self._is_shortage_lasting or self.is_shedding
+        if share < 1 or (may_start and is_saturated and self._has_refusal):
+            demand, served_share = map(fmean, zip(*self._demands, strict=True))
+            capacity = _TARGET_UTILIZATION - max(self._lag_ns - _TARGET_LAG_NS, 0) / _DRAIN_NS
+            cost = _ABSTAIN_COST + (1 - _ABSTAIN_COST) * served_share
+            share = (cost * capacity / max(demand, 0.1) - _ABSTAIN_COST) / (1 - _ABSTAIN_COST)
+        if self.is_shedding and not self.is_backlogged:
+            share = max(share, self.frame_share - _MAX_SHARE_DECREASE)
+        self.frame_share = min(max(share, 0.0), 1.0)
+        if self._late_count > _MAX_LATE_COUNT and not self.frame_share:
+            self._frame_shares.clear()
+            self.planned_share = 0.0
+        else:
+            recent_shares = [*self._frame_shares, self.frame_share]
+            usual_share = max(fmean(recent_shares), min(recent_shares[-2:]))
+            self.planned_share = min(usual_share + _PLAN_HEADROOM, 1.0)
+        self._frame_shares.append(self.frame_share)
+        self._frame_count = self._fused_count = self._lag_sum_ns = 0
+        self._has_refusal = False
 
     def _update_level(self, now_ns: int, utilization: float) -> None:
         previous, self.level = self.level, LoadLevel.NORMAL
@@ -308,15 +391,7 @@ class WorkerLoad:
                 self._level_ends_ns[level] = now_ns + _HOLD_NS
             if now_ns < self._level_ends_ns[level]:
                 self.level = level
-        if min(self._frame_shares) < 1:
+        if min(self._frame_shares) < 1:  # Some plans in effect may shed frames.
             self.level = LoadLevel.OVERLOADED
-
-
-def _compute_frame_share(demands: list[tuple[float, float]], utilization: float) -> float:
-    """Return the share of served frames with which demands would have caused utilization.
-
-    Each demand is a CPU share and the relative cost of its frames.
-    """
-    cpu_share, relative_cost = map(sum, zip(*demands, strict=True))
-    affordable_cost = utilization * relative_cost / max(cpu_share, 0.01)
-    return min(max((affordable_cost - _ABSTAIN_COST) / (1 - _ABSTAIN_COST), 0.0), 1.0)
+        if previous < LoadLevel.SATURATED <= self.level and not self.lacks_cpu:
+            self._onset_end_ns = now_ns + _BACKLOG_HOLD_NS

@@ -1,6 +1,6 @@
 """Changes a replica's EpochList, and writes each change to the vote log."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.consensus.learner import Learner
@@ -57,7 +57,7 @@ class EpochLog:
         """Drop the epochs, so that those of another bootstrap can replace them."""
         self._epochs.clear_epochs()
 
-    def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
+    def learn_epochs(self, epochs: Sequence[Epoch]) -> None:
         """Adopt decided epochs.
 
         An epoch may have started while this replica still served the previous one. It then casts no
@@ -66,11 +66,16 @@ class EpochLog:
         known, frame = self._epochs, max(self._fence.highest_frame, self._fence.reported_frame)
         if not known.items:
             self.joined_ns = self._timeline.now.monotonic_ns
-        frames = frame - PLAN_SCOPE_FRAMES, frame  # Two epochs may lie between the two ends.
-        revisions, previous = [*map(known.get_plan_revision, frames)], known.items
+        # A later epoch may have ended the missed one, whose last frames can still be live.
+        is_late = any(
+            epoch.first_frame <= frame + PLAN_SCOPE_FRAMES
+            and known.get_revision(epoch.first_frame) not in (0, epoch.configuration.revision)
+            for epoch in epochs
+        )
+        previous = known.items
         if known.merge_epochs(epochs):
             known.mark_missed_epochs(previous, max(self._learner.known.bounds, default=0))
-            if all(revisions) and revisions != [*map(known.get_plan_revision, frames)]:
+            if is_late:
                 self._pause_votes(frame)
             self._writer.write_record(self.build_record())
 

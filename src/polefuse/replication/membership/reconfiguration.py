@@ -163,6 +163,8 @@ class Reconfigurer:
         ):
             return
         sealing_frame = frame + self._seal_lead_frames
+        if sealing_frame <= self._membership.epochs.items[-1].first_frame:
+            return  # The members would refuse it, which would delay the next attempt.
         members = self._membership.epochs.get_members(sealing_frame)
         voters = set(members) - set(self._membership.target.destroyed_nodes)
         ready_nodes = {self._membership.node} | {
@@ -204,8 +206,8 @@ class Reconfigurer:
         return Epoch(frame + EPOCH_LEAD_FRAMES, target, expiry_frame=expiry_frame)
 
 
-def is_retired(membership: Membership) -> bool:
-    """Return whether this replica is removed and every member has stored its frames."""
+def is_retired(membership: Membership, learner: Learner) -> bool:
+    """Return whether this replica is removed and every member has stored its outcomes."""
     members = membership.epochs.get_members(MAX_FRAME)
     if membership.is_change_pending or membership.node in (*members, *membership.target.members):
         return False
@@ -214,7 +216,12 @@ def is_retired(membership: Membership) -> bool:
         membership.epochs.items[-1].first_frame + 1,
     )
     summaries = membership.get_current_summaries()
+    outcomes = learner.stored.subtract(learner.lost)
+    outcomes.remove_range(0, learner.expiry_frame)
     return all(
-        node in summaries and FrameSet(summaries[node].manifest_bounds).covers(start, stop)
+        node in summaries
+        and FrameSet(summaries[node].manifest_bounds).covers(start, stop)
+        # A restore may have declared frames lost while this replica was unreachable.
+        and outcomes.subtract(FrameSet(summaries[node].lost_bounds)).bounds == outcomes.bounds
         for node in members
     )

@@ -1,1 +1,57 @@
-"""Which poles a result lacks, and which part of its intersection nobody observed."""
+"""Which poles a result lacks, and which part of its intersection nobody observed.
+
+Impaired poles
+--------------
+
+`impairments.py` combines each pole's answers to its grants, its reports on its view, and the state
+of calibration into one reason. A pole without a session counts as missing a grant in every frame.
+`recovery.py` then keeps a pole impaired for 0.4 s after its first new image, or for up to 1.2 s
+while objects are unconfirmed. That follows silence, any other impairment of at least 1 s, and a gap
+of 1 s in the results.
+
+A new owner reads the reasons from the newest decided result, and keeps each until that pole has
+uploaded. If the intersection abstained there, all its poles start as `recovering`.
+
+Declarations
+------------
+
+A pole's declaration holds the polygons of its sensors, and says whether every sensor has one.
+`wire/field_of_view.py` cuts it into fragments of 20 bytes, so a polygon with up to six corners
+needs one. The pole sends them to each replica in turn, without end, which repairs losses and
+restarts. They use the hello slots that need no hello, and at least every fourth slot, so they take
+no further budget. At the shortest hello period, a round takes 9 to 24 s per fragment, and at the
+longest 30 to 60 s.
+
+A new owner thus has its own copy. A declaration is valid for one boot of the pole, and until a
+fragment of a newer one arrives. Without one, a pole counts as undeclared.
+
+Maps
+----
+
+Each intersection has a grid of 2 m cells, with a layer for vehicles and one for pedestrians. A cell
+holds the last eight road users that were published in it with a score of 0.5, each as the set of
+own poles that reported it. A pole counts if it sent the token, or named it in a summary, both in
+the 0.8 s before and in the 0.8 s after. Excluded and doubtful poles do not count. A standing road
+user is added every 2 s.
+
+A cell is covered if a working pole declares its centre, or if a working pole with an undeclared
+sensor has reported a road user near it. For such a pole, covering pedestrians implies covering
+vehicles, unless vehicles were missed there.
+
+State:
+- All poles work. Near means: In the same block of 3 x 3 cells, which keeps the rectangles few. A
+  block with vehicles also covers pedestrians if an adjacent one has had some. Traffic refutes
+  coverage: Never, since nothing that was recorded is missed.
+- A pole is impaired. Near means: In the cell or its eight neighbours. Traffic refutes coverage: If
+  the working poles missed over a fifth of those road users, or most of the cell's own two or more.
+
+The other cells become the rectangles, which are refreshed every 3 s, or every second while a pole
+is impaired.
+
+An entry that names an impaired pole is never displaced. What only that pole would see goes
+unrecorded, so the others would otherwise soon appear to miss nothing.
+
+With a longer range, cells of 6 m for vehicles surround that grid. Such a cell needs two road users
+in it, or in adjacent cells that are not nearer to the centre, since a sensor's range may end there.
+Cells outside the range and the approaches may fall on either side, which keeps the rectangles few.
+"""

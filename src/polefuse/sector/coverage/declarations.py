@@ -7,13 +7,14 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.sector.coverage.distant import DISTANT_CENTRES_M
 from polefuse.sector.coverage.grid import CELL_CENTRES_M, MAP_SHAPE
 from polefuse.sector.sessions import PoleSession
 from polefuse.wire.field_of_view import (
     REVISION_COUNT,
     Declaration,
     Fragment,
-    Polygon,
+    find_inner_points,
     join_fragments,
 )
 
@@ -58,15 +59,6 @@ class DeclarationTable:
         }
 
 
-def _find_inner_points(polygon_m: Polygon, points_m: NDArray[np.complex128]) -> NDArray[np.bool_]:
-    """Return which of points_m lie inside polygon_m, by the even-odd rule."""
-    starts_m = (np.array(polygon_m) @ [1, 1j])[:, None, None] - points_m
-    ends_m = np.roll(starts_m, 1, axis=0)
-    is_spanning = (starts_m.imag > 0) != (ends_m.imag > 0)
-    is_east = ((starts_m.conj() * ends_m).imag > 0) == (ends_m.imag > 0)
-    return np.asarray(np.logical_xor.reduce(is_spanning & is_east))
-
-
 def find_faced_cells(
     declaration: Declaration, x_m: float, y_m: float, heading_rad: float
 ) -> NDArray[np.bool_]:
@@ -76,5 +68,17 @@ def find_faced_cells(
     for item in declaration.fields:
         for layer, polygon_m in enumerate(item):
             if polygon_m:
-                is_faced[layer] |= _find_inner_points(polygon_m, points_m)
+                is_faced[layer] |= find_inner_points(polygon_m, points_m)
+    return is_faced
+
+
+def find_faced_distant_cells(
+    declaration: Declaration, x_m: float, y_m: float, heading_rad: float
+) -> NDArray[np.bool_]:
+    """Return which of DISTANT_CENTRES_M a pole with this pose has declared for vehicles."""
+    points_m = (DISTANT_CENTRES_M - complex(x_m, y_m)) * cmath.rect(1, -heading_rad)
+    is_faced = np.zeros(points_m.shape, np.bool_)
+    for item in declaration.fields:
+        if item.vehicles:
+            is_faced |= find_inner_points(item.vehicles, points_m)
     return is_faced

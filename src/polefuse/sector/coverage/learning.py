@@ -15,6 +15,7 @@ from polefuse.fusion.interface import NO_SLOT, Coverage
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.value import Record, Records
 from polefuse.results.tables import ObjectTable
+from polefuse.sector.coverage.distant import NEAR_CELL_COUNT, find_distant_cell
 from polefuse.sector.coverage.grid import (
     NO_CELL,
     PEDESTRIAN_LAYER,
@@ -24,7 +25,8 @@ from polefuse.sector.coverage.grid import (
     find_cell,
     merge_masks,
 )
-from polefuse.simd.arrays import prefetch_rows
+from polefuse.simd.arrays import load_vector, prefetch_rows
+from polefuse.simd.vectors import LANE_COUNT, pack_mask
 
 _HISTORY_LENGTH: Final = 8  # masks in 64 bits
 _DELAY_FRAMES: Final = _HISTORY_LENGTH - 1
@@ -35,15 +37,6 @@ _MAX_GAP_FRAMES: Final = 4  # A trail survives the frames that an overloaded wor
 _TRAIL_COUNT: Final = 509
 _PROBE_COUNT, _PROBE_STRIDE = 4, 127
 _NO_TRAIL: Final = -1
-_NO_OBJECT: Final = -1
-_HASH_MULTIPLIER: Final = 0x61C8_8647  # from the golden ratio
-_ENTRIES_PER_OBJECT: Final = 4
-
-# A hash table of one frame's listed objects. Unlike the trails, it fits in the first-level cache,
-# and most reports are of clutter, which is not listed.
-_LISTING: Final = np.dtype(
-    [("object_id", "u4"), ("intersection_row", "u2"), ("is_used", "?"), ("pole_mask", "u1")]
-)
 
 _TRAIL: Final = np.dtype(
     [
@@ -65,7 +58,8 @@ class Trails(NamedTuple):
     """The recent path of each listed object."""
 
     records: Records  # [intersection, _TRAIL_COUNT]
-    token_objects: NDArray[np.int64]  # [pole, TOKENS_PER_POLE], the ID that it last fed
+    token_objects: NDArray[np.int32]  # [pole, TOKENS_PER_POLE], the bits of the ID that it last fed
+    has_object: NDArray[np.bool_]  # like token_objects
     intersection_rows: NDArray[np.int64]  # [pole]
     pole_bits: NDArray[np.int64]  # [pole], within its intersection's masks
 
@@ -74,9 +68,9 @@ def create_trails(
     intersection_count: int, intersection_rows: NDArray[np.int64], pole_bits: NDArray[np.int64]
 ) -> Trails:
     """Return the state before the first frame."""
-    token_objects = np.full((len(pole_bits), TOKENS_PER_POLE), _NO_OBJECT)
+    token_objects = np.zeros((len(pole_bits), TOKENS_PER_POLE), np.int32)
     records = np.zeros((intersection_count, _TRAIL_COUNT), _TRAIL)
-    return Trails(records, token_objects, intersection_rows, pole_bits)
+    return Trails(records, token_objects, token_objects != 0, intersection_rows, pole_bits)
 
 
 @internal_kernel
@@ -94,20 +88,15 @@ def _find_trail(records: Records, object_id: int, frame: int) -> int:
 
 
 @internal_kernel
-def _find_listing(listings: Records, row: int, object_id: int) -> int:
-    """Return the index of the object of intersection row in listings, or of an unused entry."""
-    index = (object_id * _HASH_MULTIPLIER & 0xFFFF_FFFF) * len(listings) >> 32
-    while listings[index]["is_used"] and (
-        listings[index]["object_id"] != object_id or listings[index]["intersection_row"] != row
-    ):
-        index = index + 1 if index + 1 < len(listings) else 0
-    return index
+def _find_tokens(token_objects: NDArray[np.int32], object_id: np.uint32) -> int:
+    """Return a bit for each of one pole's token_objects that equals object_id.
 
-
-@internal_kernel
-def _add_report(listings: Records, row: int, pole_bit: int, object_id: int) -> None:
-    """Entries that are not is_used collect the reports of unlisted objects, and are never read."""
-    listings[_find_listing(listings, row, object_id)]["pole_mask"] |= pole_bit
+    Comparing them all is faster than a hash table, whose branches are mispredicted.
+    """
+    token_mask = 0
+    for start in range(0, TOKENS_PER_POLE, LANE_COUNT):
+        token_mask |= pack_mask(load_vector(token_objects, start) == np.int32(object_id)) << start
+    return token_mask
 
 
 @internal_kernel
@@ -126,7 +115,7 @@ def _advance_trails(
     records: Records,
     cells: Cells,
     objects: ObjectTable,
-    listings: Records,
+    pole_masks: NDArray[np.uint8],
     row: int,
     frame: int,
     impaired_mask: int,
@@ -144,13 +133,15 @@ def _advance_trails(
             for position in range(_HISTORY_LENGTH):
                 trail["cells"][position] = NO_CELL
         _add_delayed_position(trail, cells, frame, impaired_mask)
-        pole_mask = listings[_find_listing(listings, row, int(object_id))]["pole_mask"]
-        trail["newer_masks"] = trail["newer_masks"] << np.uint64(8) | np.uint64(pole_mask)
+        trail["newer_masks"] = trail["newer_masks"] << np.uint64(8) | np.uint64(pole_masks[index])
         oldest_mask = trail["newer_masks"] >> np.uint64(8 * _DELAY_FRAMES)
         trail["older_masks"] = trail["older_masks"] << np.uint64(8) | oldest_mask
         trail["frame"], trail["step_count"] = frame, trail["step_count"] + 1
         layer = PEDESTRIAN_LAYER if objects.class_indices[index] == PEDESTRIAN else VEHICLE_LAYER
-        cell = find_cell(layer, objects.position_xy_m[index, 0], objects.position_xy_m[index, 1])
+        x_m, y_m = objects.position_xy_m[index, 0], objects.position_xy_m[index, 1]
+        cell = find_cell(layer, x_m, y_m)
+        if len(cells) > NEAR_CELL_COUNT and cell == NO_CELL and layer == VEHICLE_LAYER:
+            cell = find_distant_cell(x_m, y_m)
         is_listed = objects.scores[index] >= _MIN_SCORE
         trail["cells"][trail["step_count"] % _HISTORY_LENGTH] = cell if is_listed else NO_CELL
 
@@ -172,26 +163,29 @@ def observe_frame(
     tokens holds the pole rows, token indices and slots of the batch. The positions that a pole
     reports count only if is_trusted [pole].
     """
-    listings = np.zeros(_ENTRIES_PER_OBJECT * objects.offsets[-1] + 1, _LISTING)
-    for row in range(len(cells)):
-        for index in range(objects.offsets[row], objects.offsets[row + 1]):
-            object_id = int(np.int64(objects.object_ids[index]))
-            listing = listings[_find_listing(listings, row, object_id)]
-            listing["object_id"], listing["intersection_row"] = object_id, row
-            listing["is_used"] = True
-            prefetch_rows(trails.records[row], object_id % _TRAIL_COUNT, 1)
     pole_rows, token_indices, token_slots = tokens
-    _, token_objects, rows, pole_bits = trails
-    for token, pole in enumerate(pole_rows):
-        object_id = _NO_OBJECT
-        if token_slots[token] != NO_SLOT and is_trusted[pole]:
-            object_id = int(np.int64(slot_object_ids[token_slots[token]]))
-            _add_report(listings, rows[pole], pole_bits[pole], object_id)
-        token_objects[pole, token_indices[token]] = object_id
-    for pole in range(len(is_trusted)):
-        for index in range(TOKENS_PER_POLE * is_trusted[pole]):
-            if coverage.is_token_alive[pole, index]:
-                _add_report(listings, rows[pole], pole_bits[pole], token_objects[pole, index])
+    records, token_objects, has_object, rows, pole_bits = trails
+    reported_masks = np.zeros(len(rows), np.int64)  # with a bit per token
+    for token in range(len(pole_rows)):
+        sender, index = np.uint64(pole_rows[token]), np.uint64(token_indices[token])
+        slot = token_slots[token]
+        token_objects[sender, index] = slot_object_ids[np.uint64(slot * (slot != NO_SLOT))]
+        has_object[sender, index] = (slot != NO_SLOT) & is_trusted[sender]
+        reported_masks[sender] |= np.int64(has_object[sender, index]) << np.int64(index)
+    pole_masks = np.zeros(objects.offsets[-1], np.uint8)
+    for pole, row in enumerate(rows):
+        reported_mask = reported_masks[pole]
+        for bit in range(TOKENS_PER_POLE):
+            is_alive = coverage.is_token_alive[pole, bit] & has_object[pole, bit]
+            reported_mask |= np.int64(is_alive) << bit
+        for number in range(objects.offsets[row], objects.offsets[row + 1] * is_trusted[pole]):
+            token_mask = _find_tokens(token_objects[pole], objects.object_ids[number])
+            pole_masks[number] |= pole_bits[pole] * (token_mask & reported_mask != 0)
     for row in range(len(cells)):
-        records, impaired_mask = trails.records[row], impaired_masks[row]
-        _advance_trails(records, cells[row], objects, listings, row, frame, impaired_mask)
+        if row + 1 < len(cells):
+            for object_id in objects.object_ids[
+                objects.offsets[row + 1] : objects.offsets[row + 2]
+            ]:
+                prefetch_rows(records[row + 1], object_id % _TRAIL_COUNT, 2)
+        impaired_mask = impaired_masks[row]
+        _advance_trails(records[row], cells[row], objects, pole_masks, row, frame, impaired_mask)

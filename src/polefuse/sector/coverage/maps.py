@@ -2,7 +2,7 @@
 
 import itertools
 import zlib
-from typing import Final
+from typing import Any, Final
 
 import msgspec
 import numpy as np
@@ -15,7 +15,13 @@ from polefuse.planner.observations import FrameBatch
 from polefuse.planner.value import Records
 from polefuse.results.coverage import PROVISIONAL_BIT, ImpairmentReason
 from polefuse.results.tables import AreaTable, ImpairmentTable
-from polefuse.sector.coverage.declarations import find_faced_cells
+from polefuse.sector.coverage.declarations import find_faced_cells, find_faced_distant_cells
+from polefuse.sector.coverage.distant import (
+    CELL_COUNTS,
+    NEAR_CELL_COUNT,
+    add_distant_area,
+    create_distant_maps,
+)
 from polefuse.sector.coverage.grid import (
     MAP_SHAPE,
     MAX_RECTANGLE_COUNT,
@@ -63,7 +69,7 @@ def _merge_cells(cells: Cells, others: Cells, is_newer: bool) -> bool:
     Return whether one of cells has more.
     """
     has_more = False
-    for index in range(len(cells)):
+    for index in range(min(len(cells), len(others))):  # One side may have no distant cells.
         excess = count_observations(others[index], 0xFF) - count_observations(cells[index], 0xFF)
         if excess + is_newer > 0:
             cells[index] = others[index]
@@ -75,6 +81,7 @@ def _merge_cells(cells: Cells, others: Cells, is_newer: bool) -> bool:
 def _build_tables(
     maps: Cells,
     faced_masks: NDArray[np.uint8],
+    distant_maps: Records,
     areas: Records,
     frame: int,
     poles: tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64], Reasons],
@@ -101,12 +108,14 @@ def _build_tables(
             is_stale = (frame + row) // period != (area["frame"] + row) // period
             if is_stale or area["working_mask"] != working_mask:
                 undeclared_mask = working_mask & ~area["declared_mask"]
-                area["count"] = find_unobserved_area(
-                    maps[row],
-                    faced_masks[row],
-                    PoleMasks(working_mask, undeclared_mask, impaired_masks[row]),
-                    area["rectangles"],
+                sets = PoleMasks(working_mask, undeclared_mask, impaired_masks[row])
+                cells, rectangles = maps[row, :NEAR_CELL_COUNT], area["rectangles"]
+                count = find_unobserved_area(
+                    cells.reshape(MAP_SHAPE), faced_masks[row], sets, rectangles
                 )
+                if len(distant_maps):
+                    count = add_distant_area(maps[row], distant_maps[row], sets, rectangles, count)
+                area["count"] = count
                 area["frame"], area["working_mask"] = frame, working_mask
             offsets[row + 1] += area["count"]
         has_gap = (offsets[row + 1] > offsets[row]) | (working_mask == 0)
@@ -142,10 +151,11 @@ class CoverageMaps:
         offsets_xy_m = layout.pole_xy_m - layout.intersection_xy_m[rows]
         self._poses = np.column_stack([layout.pole_ids, offsets_xy_m, layout.pole_heading_rad])
         self._rows = {key: row for row, key in enumerate(layout.intersection_ids.tolist())}
-        self._maps = np.zeros((layout.intersection_count, *MAP_SHAPE), np.uint64)
-        self._cells = self._maps.reshape(layout.intersection_count, np.prod(MAP_SHAPE))
+        cell_count = CELL_COUNTS[bool(layout.ranges)]
+        self._cells = np.zeros((layout.intersection_count, cell_count), np.uint64)
+        self._distant_maps = create_distant_maps(layout)
         self._trails = create_trails(layout.intersection_count, rows, self._pole_bits)
-        self._faced_masks = np.zeros(self._maps.shape, np.uint8)
+        self._faced_masks = np.zeros((layout.intersection_count, *MAP_SHAPE), np.uint8)
         self._declarations: dict[int, Declaration] = {}  # by pole ID, as in _faced_masks
         self._areas = np.zeros(layout.intersection_count, _AREA)
         self._impaired_masks = np.zeros(layout.intersection_count, np.int64)
@@ -179,14 +189,19 @@ class CoverageMaps:
         layout = self._layout
         poles = layout.pole_ids, layout.pole_intersection_rows, self._pole_bits, reasons
         return _build_tables(
-            self._maps,
+            self._cells,
             self._faced_masks,
+            self._distant_maps,
             self._areas,
             frame,
             poles,
             is_incomplete,
             self._impaired_masks,
         )
+
+    def list_working_arrays(self) -> list[NDArray[Any]]:
+        """Return the large arrays that the first frames write."""
+        return [self._cells, self._trails.records]
 
     def observe_frame(
         self,
@@ -216,7 +231,7 @@ class CoverageMaps:
 
     def take_next_snapshots(self, max_count: int) -> list[MapSnapshot]:
         """Return up to max_count maps, each call continuing after those of the previous one."""
-        rows = itertools.islice(self._row_cycle, min(max_count, len(self._maps)))
+        rows = itertools.islice(self._row_cycle, min(max_count, len(self._cells)))
         return list(map(self.take_snapshot, rows))
 
     def merge_snapshot(self, snapshot: MapSnapshot, is_newer: bool) -> int | None:
@@ -229,7 +244,9 @@ class CoverageMaps:
                 self._other_snapshots[snapshot.intersection] = snapshot
             return None
         cells = np.frombuffer(bytearray(zlib.decompress(snapshot.cells)), np.uint64)
-        has_more = _merge_cells(self._cells[row], cells.reshape(self._cells[row].shape), is_newer)
+        if len(cells) not in CELL_COUNTS:
+            raise ValueError(f"the map has {len(cells)} cells, expected one of {CELL_COUNTS}")
+        has_more = _merge_cells(self._cells[row], cells, is_newer)
         return row if has_more else None
 
     def adopt_maps(self, predecessor: "CoverageMaps") -> None:
@@ -237,7 +254,7 @@ class CoverageMaps:
         for key, old_row in predecessor._rows.items():
             row = self._rows.get(key)
             if row is not None and self._has_poses(row, predecessor._get_poses(old_row)):
-                self._cells[row] = predecessor._cells[old_row]
+                _merge_cells(self._cells[row], predecessor._cells[old_row], True)
         for snapshot in predecessor._other_snapshots.values():
             if self._find_row(snapshot) is not None:
                 self.merge_snapshot(snapshot, is_newer=True)
@@ -246,6 +263,10 @@ class CoverageMaps:
         row, bit = self._layout.pole_intersection_rows[pole], np.uint8(self._pole_bits[pole])
         is_faced = find_faced_cells(declaration, *self._poses[pole, 1:])
         self._faced_masks[row] = self._faced_masks[row] & ~bit | is_faced * bit
+        if len(self._distant_maps) and self._distant_maps[row]["is_extended"]:
+            masks = self._distant_maps["faced_masks"][row]
+            is_faced = find_faced_distant_cells(declaration, *self._poses[pole, 1:])
+            masks[:] = masks & ~bit | is_faced * bit
         area = self._areas[row]
         area["declared_mask"] = area["declared_mask"] & ~bit | declaration.is_complete * bit
         area["working_mask"] = 0  # forces a refresh

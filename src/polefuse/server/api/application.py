@@ -100,6 +100,7 @@ def build_application(
         "/v1/intersections/{intersection}/results/{frame}": results.get_result,
         "/v1/intersections/{intersection}/results": results.stream_results,
         "/v1/intersections/{intersection}/history": results.get_intersection_history,
+        "/v1/intersections/{intersection}/layouts/{frame}": results.get_layout,
         "/v1/intersections/{intersection}/time": results.get_time,
         "/v1/intersections/{intersection}": results.get_route,
         SECTOR_STREAM_PATH: results.stream_sector_results,

@@ -22,6 +22,7 @@ _MAX_REQUEST_BYTES: Final = 32 << 10
 _OVERSIZED_REQUEST_TIMEOUT_S: Final = 1.0
 # Parsing this many bytes of one-byte chunks or of pipelined requests takes less than one slice.
 _PARSED_BATCH_BYTES: Final = 1 << 10
+_RECEIVE_BUFFER_BYTES: Final = 256 << 10
 
 
 class ConnectionPool:
@@ -33,6 +34,8 @@ class ConnectionPool:
 
     def __init__(self, descriptor_limit: int) -> None:
         self.closings = CallPacer()
+        # Without it, each TLS read would allocate as much, which fragments the heap.
+        self.receive_buffer = memoryview(bytearray(_RECEIVE_BUFFER_BYTES))
         self.unparsed_connections = asyncio.Queue["ApiConnection"]()
         self._max_anonymous_count = min(_MAX_ANONYMOUS_COUNT, descriptor_limit // 8)
         self._max_authenticated_count = min(_MAX_AUTHENTICATED_COUNT, descriptor_limit * 5 // 8)
@@ -79,7 +82,7 @@ class ConnectionPool:
             self._idle[connection] = None
 
 
-class ApiConnection(asyncio.Protocol):
+class ApiConnection(asyncio.BufferedProtocol):
     """Passes a connection's events to handler, which parses all bytes that it gets at once.
 
     Bytes therefore wait for ConnectionPool.parse_requests, unless they follow an admin token.
@@ -116,7 +119,11 @@ class ApiConnection(asyncio.Protocol):
     def resume_writing(self) -> None:
         self._handler.resume_writing()
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._pool.receive_buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        data = bytes(self._pool.receive_buffer[:nbytes])
         if self._remaining_bytes > _MAX_REQUEST_BYTES:
             self._handler.data_received(data)
             return

@@ -1,12 +1,13 @@
 """A live stream's connection, and the messages of one frame that are written to it."""
 
 import asyncio
+import itertools
 import socket
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import Final
 
-from polefuse.results.chunks import CHUNK_HEADER_BYTES, CHUNK_TRAILER_BYTES
+from polefuse.results.chunks import CHUNK_HEADER_BYTES, CHUNK_TRAILER_BYTES, Chunks
 from polefuse.results.rendering import render_events
 from polefuse.results.row_records import BASIC_ROW_STREAM_TYPE, OUTCOME_STREAM_TYPE
 from polefuse.results.row_stream import format_outcome_record, split_outcome
@@ -32,7 +33,6 @@ class LiveSubscriber:
 
     __slots__ = (
         "binary_type",
-        "chunk_key",
         "deferred",
         "intersections",
         "is_chunked",
@@ -43,7 +43,7 @@ class LiveSubscriber:
     def __init__(
         self,
         transport: asyncio.Transport,
-        intersections: Sequence[int] | None,
+        intersections: list[int] | None,
         is_chunked: bool,
         binary_type: str | None,
     ) -> None:
@@ -51,10 +51,6 @@ class LiveSubscriber:
         self.is_chunked, self.binary_type = is_chunked, binary_type
         self.next_frame: int | None = None
         self.deferred = b""  # sent with the next write
-        # The intersection whose chunk is the whole message, which then needs no copy.
-        self.chunk_key = None
-        if is_chunked and intersections is not None and len(intersections) == 1:
-            self.chunk_key = intersections[0]
 
     def is_unreachable(self) -> bool:
         """Return whether the host has stopped acknowledging. That of a slow reader has not."""
@@ -74,11 +70,11 @@ class LiveSubscriber:
         """Write content as one chunk. An empty chunk would end the response."""
         if content and self.is_chunked:
             content = b"%x\r\n%b\r\n" % (len(content), content)
-        self.send_chunk(content, has_more)
+        self.send_framed(content, has_more)
 
-    def send_chunk(self, chunk: bytes | memoryview, has_more: bool) -> None:
-        """Write chunk, or with has_more, defer it until the next call."""
-        self.deferred += chunk
+    def send_framed(self, content: bytes | memoryview, has_more: bool) -> None:
+        """Write content, which has its chunk framing, or defer it to the next call if has_more."""
+        self.deferred += content
         if self.deferred and not has_more:
             self.transport.write(self.deferred)
             self.deferred = b""
@@ -89,12 +85,32 @@ class LiveSubscriber:
             self.send_content(format_gap_event(self.next_frame, frame - 1))
 
 
+class _RenderedFrame:
+    """The messages of one frame in one format."""
+
+    def __init__(self, chunks: Chunks) -> None:
+        self._buffer = chunks.buffer
+        ids, self._starts, self._ends = chunks.ranges.T.tolist()
+        self._indices = dict(zip(ids, itertools.count()))
+
+    def select_messages(self, subscriber: LiveSubscriber) -> bytes | memoryview:
+        """Return the bytes that subscriber gets. Adjacent intersections need no copy."""
+        known, buffer, starts, ends = self._indices, self._buffer, self._starts, self._ends
+        ids = filter(known.__contains__, subscriber.intersections or known)
+        if not (indices := [*map(known.__getitem__, ids)]):
+            return b""
+        if subscriber.is_chunked and indices == [*range(indices[0], indices[-1] + 1)]:
+            return buffer[starts[indices[0]] : ends[indices[-1]]]
+        head, tail = (0, 0) if subscriber.is_chunked else (CHUNK_HEADER_BYTES, CHUNK_TRAILER_BYTES)
+        return b"".join([buffer[starts[index] + head : ends[index] - tail] for index in indices])
+
+
 class FrameMessages:
     """Renders the outcome of frame once in each format that a subscriber needs."""
 
     def __init__(self, frame: int, outcome: bytes) -> None:
         self.frame, self._outcome = frame, outcome
-        self._chunks: dict[str | None, dict[int, memoryview]] = {}  # by type and intersection ID
+        self._rendered: dict[str | None, _RenderedFrame] = {}  # by binary_type
 
     def send_messages(self, subscribers: Iterable[LiveSubscriber], has_more: bool = False) -> int:
         """Write once to each of subscribers, and return how many were too slow to get it."""
@@ -112,23 +128,19 @@ class FrameMessages:
             if (binary_type := subscriber.binary_type) == OUTCOME_STREAM_TYPE:
                 subscriber.send_content(format_outcome_record(frame, self._outcome), has_more)
                 continue
-            chunks = self._chunks.get(binary_type) or self._render_chunks(binary_type)
-            if subscriber.chunk_key is None:
-                keys = filter(chunks.__contains__, subscriber.intersections or chunks)
-                contents = [chunks[key][CHUNK_HEADER_BYTES:-CHUNK_TRAILER_BYTES] for key in keys]
-                subscriber.send_content(b"".join(contents), has_more)
-            elif has_more or subscriber.deferred:
-                subscriber.send_chunk(chunks.get(subscriber.chunk_key, b""), has_more)
-            elif chunk := chunks.get(subscriber.chunk_key):
-                # A queued view would keep the whole sector's buffer alive.
-                transport.write(bytes(chunk) if unsent_bytes else chunk)
+            rendered = self._rendered.get(binary_type) or self._render_frame(binary_type)
+            content = rendered.select_messages(subscriber)
+            # A queued view would keep the whole frame's buffer alive.
+            if has_more or unsent_bytes or subscriber.deferred:
+                subscriber.send_framed(content, has_more)
+            elif content:
+                transport.write(content)
         return skipped_count
 
-    def _render_chunks(self, binary_type: str | None) -> dict[int, memoryview]:
+    def _render_frame(self, binary_type: str | None) -> _RenderedFrame:
         if binary_type:
-            is_basic = binary_type == BASIC_ROW_STREAM_TYPE
-            buffer, ranges = split_outcome(self._outcome, self.frame, is_basic)
+            chunks = split_outcome(self._outcome, self.frame, binary_type == BASIC_ROW_STREAM_TYPE)
         else:
-            buffer, ranges = render_events(self._outcome, self.frame)
-        chunks = self._chunks[binary_type] = {key: buffer[start:end] for key, start, end in ranges}
-        return chunks
+            chunks = render_events(self._outcome, self.frame)
+        rendered = self._rendered[binary_type] = _RenderedFrame(chunks)
+        return rendered

@@ -74,15 +74,15 @@ class MapEndpoints:
         """Answer with one intersection's features and its centre."""
         configuration = self._get_configuration()
         site, (key, route) = configuration.site, self._find_route(request)
-        sectors = [item for item in site.sectors if item.id == route.sector]
+        sectors = [item for item in site.sectors if item.id == route.shard_id]
         if not sectors:
-            message = f"sector {route.sector} is not served at this address"
+            message = f"sector {route.shard_id} is not served at this address"
             raise ApiError(HTTPStatus.MISDIRECTED_REQUEST, message, replicas=route.replicas)
         centre = next(item for item in sectors[0].intersections if item.id == key)
         array = NO_FEATURES
-        if map_hash := dict(site.map_hashes).get(route.sector):
+        if map_hash := dict(site.map_hashes).get(route.shard_id):
             if (arrays := self._arrays.pop(map_hash, None)) is None:
-                arrays = await self._load_arrays(route.sector, map_hash)
+                arrays = await self._load_arrays(route.shard_id, map_hash)
             self._arrays[map_hash] = arrays
             if len(self._arrays) > _CACHED_SECTOR_COUNT:
                 del self._arrays[next(iter(self._arrays))]
@@ -92,7 +92,7 @@ class MapEndpoints:
             centre.name,
             centre.latitude,
             centre.longitude,
-            documents.DEFAULT_RANGE_M,
+            site.get_range_m(centre),
             site.revision,
             compute_map_hash(array),
         )
@@ -104,14 +104,17 @@ class MapEndpoints:
         return web.Response(body=body, content_type=GEOJSON_TYPE, headers=headers)
 
     async def get_site_map(self, request: web.Request) -> web.StreamResponse:
-        """Answer with the features of all intersections that the token may read."""
+        """Answer with the features of all intersections, or of one shard, that the token reads."""
         configuration = self._get_configuration()
         routes, scope = configuration.routes, set(map(int, request[SCOPE_KEY]))
-        sectors = {routes[key].sector for key in scope if key in routes}
+        sectors = {routes[key].shard_id for key in scope if key in routes}
+        if not re.fullmatch(r"[0-9]{0,18}", shard_text := request.query.get("shard", "")):
+            message = f"shard must be an integer, got {shard_text!a:.50}"
+            raise ApiError(HTTPStatus.BAD_REQUEST, message)
         response = web.StreamResponse(headers={"Content-Type": GEOJSON_TYPE})
         prefix = documents.COLLECTION_PREFIX
         for sector, map_hash in configuration.site.map_hashes:
-            if scope and sector not in sectors:
+            if (scope and sector not in sectors) or sector != int(shard_text or sector):
                 continue
             await self._throttle.acquire_new_slice()
             try:

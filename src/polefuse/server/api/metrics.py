@@ -17,6 +17,7 @@ from prometheus_client.registry import Collector
 
 from polefuse.constants import SECOND_NS
 from polefuse.node_api.status import LATENCY_BOUNDS_S, HostedSectorStatus, NodeStatus, WorkerStatus
+from polefuse.sector.status import UplinkStatus
 
 METRICS_CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"
 _PREFIX: Final = "polefuse_"
@@ -126,22 +127,6 @@ _SECTOR_METRICS: Final[list[tuple[str, str, Callable[[HostedSectorStatus], float
         "Frames proposed while some were too late to fuse.",
         lambda sector: sector.state.counters.overload_frame_count,
     ),
-    ("frame_budget_bytes", "Uplink budget per frame.", lambda sector: sector.state.budget_bytes),
-    (
-        "uplink_granted_bytes_total",
-        "Wire bytes granted.",
-        lambda sector: sector.state.counters.granted_bytes,
-    ),
-    (
-        "uplink_arrived_bytes_total",
-        "Wire bytes that arrived before their frame closed.",
-        lambda sector: sector.state.counters.arrived_bytes,
-    ),
-    (
-        "uplink_late_bytes_total",
-        "Wire bytes that arrived after their frame closed.",
-        lambda sector: sector.state.counters.late_bytes,
-    ),
     ("fused_tokens_total", "Tokens fused.", lambda sector: sector.state.counters.fused_token_count),
     (
         "refused_births_total",
@@ -165,6 +150,24 @@ _SECTOR_METRICS: Final[list[tuple[str, str, Callable[[HostedSectorStatus], float
         lambda sector: sector.serving.skipped_event_count,
     ),
     ("sector_busy_seconds_total", "Event loop time.", lambda sector: sector.serving.busy_seconds),
+]
+_UPLINK_METRICS: Final[list[tuple[str, str, Callable[[UplinkStatus], float]]]] = [
+    ("frame_budget_bytes", "Uplink budget per frame.", lambda uplink: uplink.budget_bytes),
+    (
+        "uplink_granted_bytes_total",
+        "Wire bytes granted.",
+        lambda uplink: uplink.counters.granted_bytes,
+    ),
+    (
+        "uplink_arrived_bytes_total",
+        "Wire bytes that arrived before their frame closed.",
+        lambda uplink: uplink.counters.arrived_bytes,
+    ),
+    (
+        "uplink_late_bytes_total",
+        "Wire bytes that arrived after their frame closed.",
+        lambda uplink: uplink.counters.late_bytes,
+    ),
 ]
 
 
@@ -219,6 +222,11 @@ def _build_families(node: NodeStatus) -> Iterator[Metric]:
     for name, text, read_sector in _SECTOR_METRICS:
         yield _build_family(
             name, text, ["sector"], [([item.id], read_sector(item)) for item in node.sectors]
+        )
+    uplinks = [uplink for sector in node.sectors for uplink in sector.state.uplinks]
+    for name, text, read_uplink in _UPLINK_METRICS:
+        yield _build_family(
+            name, text, ["sector"], [([item.sector], read_uplink(item)) for item in uplinks]
         )
     yield _build_family(
         "dropped_datagrams_total",

@@ -6,7 +6,14 @@ from typing import Any, Final, NamedTuple
 import msgspec
 
 from polefuse.config.configuration import RestoreRequest, SectorEpoch, SharedConfiguration
-from polefuse.config.topology import CentrePeriod, ReplicaUrl, SectorRoute, SiteTime, Topology
+from polefuse.config.topology import (
+    CentrePeriod,
+    LayoutPeriod,
+    ReplicaUrl,
+    SectorRoute,
+    SiteTime,
+    Topology,
+)
 from polefuse.config.votes import Proposal, Vote
 from polefuse.maps.documents import IntersectionDocument, SectorMap
 from polefuse.node_api.map_requests import SavedMap
@@ -62,6 +69,10 @@ _PARAMETERS: Final = {
         _describe_parameter("frame", "path", "Unix time in units of 100 ms."),
         _describe_parameter("first_frame", "query", "First frame of the range."),
         _describe_parameter("last_frame", "query", "Last frame of the range, inclusive."),
+        _describe_parameter(
+            "whole_shard", "query", "Add the shard's other sectors.", required=False, kind="boolean"
+        ),
+        _describe_parameter("shard", "query", "Only this shard's intersections.", required=False),
         _describe_parameter("until", "query", "End a replay after this frame.", required=False),
         _describe_parameter(
             "frames", "query", "Up to 300 frames, with commas.", required=False, kind="string"
@@ -160,7 +171,7 @@ _OPERATIONS: Final = (
         f"With Accept: {OUTCOME_STREAM_TYPE}, the frames are sent as stored.",
         str,
         _READ_STATUSES,
-        ("sector", "first_frame", "last_frame"),
+        ("sector", "first_frame", "last_frame", "whole_shard"),
         _JSON_LINES,
     ),
     _Operation(
@@ -179,6 +190,14 @@ _OPERATIONS: Final = (
         CentrePeriod,
         (400, 401, 404, 421, 503),
         ("sector", "first_frame"),
+    ),
+    _Operation(
+        "getLayout",
+        "/v1/intersections/{intersection}/layouts/{frame}",
+        "The intersection and its poles as they were in a frame of the last three site revisions.",
+        LayoutPeriod,
+        (400, 401, 404, 421, 503),
+        ("intersection", "frame"),
     ),
     _Operation(
         "getTime",
@@ -219,7 +238,8 @@ _OPERATIONS: Final = (
         "/v1/map",
         "A GeoJSON FeatureCollection with the maps of all intersections that the token may read.",
         dict,
-        (401, 503),
+        (400, 401, 503),
+        ("shard",),
         media_type="application/geo+json",
     ),
     _Operation(

@@ -2,11 +2,11 @@
 
 import asyncio
 import functools
-import itertools
 import socket
 import struct
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from http import HTTPStatus
+from operator import attrgetter
 from typing import Final
 
 import msgspec
@@ -20,7 +20,8 @@ from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.results.rendering import render_result, render_results
 from polefuse.results.row_records import BASIC_ROW_STREAM_TYPE, OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
 from polefuse.results.row_stream import format_outcome_record
-from polefuse.sector.centres import find_centre_period
+from polefuse.results.selection import select_intersections
+from polefuse.sector.centres import find_centre_period, find_layout_period
 from polefuse.sector.settings import decode_settings
 from polefuse.server.api.authorization import SCOPE_KEY, require_scope
 from polefuse.server.api.live_subscriber import LiveSubscriber
@@ -90,6 +91,15 @@ def _select_binary_type(request: web.Request, offered: list[str]) -> str | None:
     return media_type
 
 
+def _format_frame(frame: int, outcome: bytes, ids: list[int] | None, is_binary: bool) -> bytes:
+    """Return the part of a sector's history for frame, with only the intersections ids if set."""
+    if ids is not None:
+        outcome = select_intersections(outcome, ids)
+    if is_binary:
+        return format_outcome_record(frame, outcome)
+    return b"\n".join([*render_results(outcome, frame).values(), b""])
+
+
 def _read_current_state(driver: SectorDriver) -> tuple[int, int]:
     """Return the group's time in ns and the newest decided frame, if that is a live one."""
     status = driver.get_replication_status()
@@ -124,13 +134,48 @@ def _end_response(request: web.Request, is_complete: bool) -> None:
 
 
 class ResultEndpoints:
-    """Serves the sectors in drivers, by sector ID. routes is by intersection ID."""
+    """Serves the shards in drivers, by shard ID. routes is by intersection ID."""
 
     def __init__(self, drivers: Mapping[int, SectorDriver], throttle: BackgroundThrottle) -> None:
         self._drivers = drivers
         self.throttle = throttle
-        self.routes: Mapping[int, SectorRoute] = {}
         self.assigned_sectors: set[int] = set()
+        self._routes: Mapping[int, SectorRoute] = {}
+        # By radio sector ID. Live streams read these lists, so they are updated in place.
+        self._selections: dict[int, list[int]] = {}
+        # The sector ID of each stream of a whole shard, which has no other sector yet.
+        self._whole_streams: dict[LiveSubscriber, int] = {}
+
+    @property
+    def routes(self) -> Mapping[int, SectorRoute]:
+        return self._routes
+
+    @routes.setter
+    def routes(self, routes: Mapping[int, SectorRoute]) -> None:
+        self._routes = routes
+        for sector, selection in self._selections.items():
+            selection[:] = self._list_intersections(sector)
+        joined_shards = {route.shard for route in routes.values()} if self._whole_streams else ()
+        for subscriber, sector in self._whole_streams.items():
+            if sector in joined_shards and subscriber.binary_type == OUTCOME_STREAM_TYPE:
+                subscriber.transport.abort()  # Stored outcomes would include the joined sector.
+            elif sector in joined_shards:
+                subscriber.intersections = self._get_selection(sector)
+
+    def _list_intersections(self, sector: int) -> list[int]:
+        """Return the IDs that sector has ever had."""
+        return [key for key, route in self._routes.items() if route.sector == sector]
+
+    def _find_selection(self, request: web.Request) -> list[int] | None:
+        """Return the intersections of the requested sector; None if its shard has no others."""
+        route = self._find_sector_route(request)
+        is_alone = all(item.shard != route.shard_id for item in self._routes.values())
+        return None if is_alone else self._get_selection(route.sector)
+
+    def _get_selection(self, sector: int) -> list[int]:
+        if sector not in self._selections:
+            self._selections[sector] = self._list_intersections(sector)
+        return self._selections[sector]
 
     def _find_route(self, request: web.Request) -> tuple[int, SectorRoute]:
         intersection = _parse_integer("intersection", request.match_info["intersection"])
@@ -140,8 +185,8 @@ class ResultEndpoints:
         return intersection, route
 
     def _find_driver(self, route: SectorRoute) -> SectorDriver:
-        if (driver := self._drivers.get(route.sector)) is None:
-            if route.sector in self.assigned_sectors:
+        if (driver := self._drivers.get(route.shard_id)) is None:
+            if route.shard_id in self.assigned_sectors:
                 raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, f"sector {route.sector} is starting")
             message = f"sector {route.sector} is not served at this address"
             raise ApiError(HTTPStatus.MISDIRECTED_REQUEST, message, replicas=route.replicas)
@@ -170,7 +215,10 @@ class ResultEndpoints:
 
     async def get_route(self, request: web.Request) -> web.Response:
         """Answer with the sector and the replicas of an intersection."""
-        return build_json_response(self._find_route(request)[1])
+        route = self._find_route(request)[1]
+        if driver := self._drivers.get(route.shard_id):
+            route = msgspec.structs.replace(route, slow_node=driver.find_slow_member())
+        return build_json_response(route)
 
     async def get_result(self, request: web.Request) -> web.Response:
         """Answer with one saved result. The caller has acquired a slice of throttle."""
@@ -233,17 +281,30 @@ class ResultEndpoints:
             raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
         return build_json_response(period)
 
+    async def get_layout(self, request: web.Request) -> web.Response:
+        """Answer with an intersection and its poles as they were in a frame."""
+        intersection, route = self._find_route(request)
+        frame = _parse_integer("frame", request.match_info["frame"])
+        driver = self._find_driver(route)
+        if driver.get_epoch(MAX_FRAME) is None:
+            raise _build_read_error(ReadStatus.UNKNOWN, frame)
+        period = find_layout_period(driver.get_epoch, driver.feed.newest_frame, frame, intersection)
+        return build_json_response(period)
+
     async def get_time(self, request: web.Request) -> web.Response:
         """Answer with the time on which the intersection's replicas agree."""
         time_ns, _ = _read_current_state(self._find_driver(self._find_route(request)[1]))
         return build_json_response(SiteTime(time_ns / MILLISECOND_NS))
 
     def _find_sector_driver(self, request: web.Request) -> SectorDriver:
+        return self._find_driver(self._find_sector_route(request))
+
+    def _find_sector_route(self, request: web.Request) -> SectorRoute:
         sector = _parse_integer("sector", request.match_info["sector"])
         route = next((route for route in self.routes.values() if route.sector == sector), None)
         if route is None:
             raise UnknownIdError(f"unknown sector {request.match_info['sector']}")
-        return self._find_driver(route)
+        return route
 
     async def _send_history(
         self, request: web.Request, driver: SectorDriver, intersection: int | None
@@ -259,6 +320,11 @@ class ResultEndpoints:
         is_binary = intersection is None and _select_binary_type(request, [OUTCOME_STREAM_TYPE])
         if is_binary:
             response.content_type = OUTCOME_STREAM_TYPE
+        if (whole_shard := request.query.get("whole_shard", "false")) not in ("true", "false"):
+            message = f"whole_shard must be true or false, got {whole_shard!a:.50}"
+            raise ApiError(HTTPStatus.BAD_REQUEST, message)
+        is_selected = intersection is None and whole_shard == "false"
+        selection = self._find_selection(request) if is_selected else None
         while frame <= last_frame:
             answer = await self._read_outcomes(driver, frame, last_frame)
             if answer.status != ReadStatus.FOUND:
@@ -269,12 +335,8 @@ class ResultEndpoints:
                 await _start_response(request, response)
             for outcome in answer.outcomes:
                 await self.throttle.acquire_slice()
-                if is_binary:
-                    await response.write(format_outcome_record(frame, outcome))
-                elif intersection is None:
-                    await response.write(
-                        b"\n".join([*render_results(outcome, frame).values(), b""])
-                    )
+                if intersection is None:
+                    await response.write(_format_frame(frame, outcome, selection, bool(is_binary)))
                 elif result := render_result(outcome, frame, intersection):
                     await response.write(result + b"\n")
                 frame += 1
@@ -298,11 +360,11 @@ class ResultEndpoints:
         """Answer with one live stream of the listed intersections, or all that the token reads."""
         sector, scope = _parse_integer("sector", request.match_info["sector"]), request[SCOPE_KEY]
 
-        def is_served(key: int) -> bool:
+        def is_served(key: int, get_id: Callable[[SectorRoute], int], expected_id: int) -> bool:
             route = self.routes.get(key)
-            return route is not None and route.sector == sector and not route.is_removed
+            return route is not None and get_id(route) == expected_id and not route.is_removed
 
-        ids = sorted(filter(is_served, map(int, scope)))
+        ids = sorted(key for key in map(int, scope) if is_served(key, attrgetter("sector"), sector))
         if "intersections" in request.query:
             texts = ",".join(request.query.getall("intersections")).split(",")
             ids = sorted({_parse_integer("intersections", text) for text in texts})
@@ -311,11 +373,14 @@ class ResultEndpoints:
         # A subscriber learns of a removal later than its other intersections need their results.
         removed_ids = {key for key in ids if key in self.routes and self.routes[key].is_removed}
         ids = [key for key in ids if key not in removed_ids] or ids
-        for key in itertools.filterfalse(is_served, ids):
+        shard = self._find_sector_route(request).shard_id
+        for key in (key for key in ids if not is_served(key, attrgetter("shard_id"), shard)):
             message = f"sector {sector} has no intersection {key}"
             if key not in self.routes:
                 raise UnknownIdError(message)
             raise ApiError(HTTPStatus.NOT_FOUND, message)
+        if not ids and (selection := self._find_selection(request)):
+            return await self._stream_live(request, driver, selection)
         is_smaller = not ids or len(ids) * _ROW_TO_OUTCOME_SIZE_RATIO >= len(
             driver.intersection_ids
         )
@@ -330,7 +395,7 @@ class ResultEndpoints:
     ) -> web.StreamResponse:
         """Stream the intersections ids. None stands for all, even those that are added later.
 
-        With may_pack, a subscriber that accepts stored outcomes gets the whole sector's.
+        With may_pack, a subscriber that accepts stored outcomes gets the whole shard's.
         """
         current_ids = ids or driver.intersection_ids
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)
@@ -349,11 +414,14 @@ class ResultEndpoints:
         is_chunked = request.version >= HttpVersion11
         subscriber = LiveSubscriber(transport, ids, is_chunked, media_type)
         driver.feed.add_subscriber(subscriber, current_ids, self.throttle.acquire_slice)
+        if ids is None:
+            self._whole_streams[subscriber] = self._find_sector_route(request).sector
         try:
             # The feed writes to the transport; aiohttp cancels this handler when that closes.
             await asyncio.Event().wait()
         finally:
             driver.feed.remove_subscriber(subscriber)
+            self._whole_streams.pop(subscriber, None)
         return response
 
     async def _replay_results(

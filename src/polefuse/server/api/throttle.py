@@ -19,6 +19,7 @@ class BackgroundThrottle:
     """Lets waiting tasks use get_share() of the time, in turn, with frame work in between."""
 
     def __init__(self, load: WorkerLoad, get_share: Callable[[], float]) -> None:
+        self.used_ns = 0  # the total of all slices
         self._load, self._get_share = load, get_share
         self._loop = asyncio.get_running_loop()
         self._lock = asyncio.Lock()
@@ -45,6 +46,7 @@ class BackgroundThrottle:
             return
         now_ns, start_ns = time.monotonic_ns(), self._start_ns
         used_ns = max(now_ns - start_ns - (self._load.meter.busy_ns - self._frame_work_ns), 0)
+        self.used_ns += used_ns
         previous_ns = max(self._available_ns, start_ns - _WINDOW_NS)
         self._available_ns = min(
             previous_ns + round(used_ns / self._get_share()), now_ns + _WINDOW_NS

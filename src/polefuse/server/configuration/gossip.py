@@ -14,11 +14,13 @@ from polefuse.server.api.node_endpoints import format_configuration_tag
 from polefuse.server.configuration.sync import ConfigurationSynchronizer, ConfigurationVersion
 from polefuse.server.network.peer_links import PeerLinks
 from polefuse.server.runtime.node_context import NodeContext
+from polefuse.server.runtime.scheduler import CHECK_INTERVAL_NS
 from polefuse.server.runtime.worker_configuration import WorkerConfiguration
 
 # Replaces the sector ID in the messages of this module.
 GOSSIP_SECTOR: Final = 2**32 - 2
-_ANNOUNCEMENT_INTERVAL_S: Final = 1.0
+_ANNOUNCEMENT_INTERVAL_S: Final = 1
+_CHECKS_PER_ANNOUNCEMENT: Final = _ANNOUNCEMENT_INTERVAL_S * SECOND_NS // CHECK_INTERVAL_NS
 # The administrator's own request normally arrives within this time.
 _FETCH_DELAY_S: Final = 0.5
 _FETCH_INTERVAL_S: Final = 2.0  # after a failure, and only for the source that failed
@@ -89,7 +91,8 @@ class ConfigurationGossip:
         self._peers: set[Replica] = set()
         # The latest of each peer, and its monotonic arrival time.
         self._announcements: dict[Replica, tuple[Announcement, float]] = {}
-        self._announcement_s = self._fetch_s = 0.0  # the earliest time of the next one
+        self._is_announcement_due = True
+        self._fetch_s = 0.0  # the earliest time of the next one
         self._announced_decisions = frozenset[ConfigurationVersion]()
         self._connected_peers: set[Replica] = set()  # at the previous run_checks
         self._fetch_tasks: dict[_Source, asyncio.Task[None]] = {}
@@ -101,7 +104,7 @@ class ConfigurationGossip:
         self._announcements = {
             peer: item for peer, item in self._announcements.items() if peer in peers
         }
-        self._announcement_s = 0.0
+        self._is_announcement_due = True
 
     def receive_message(self, peer: Replica, payload: bytes) -> None:
         """Handle a message from a member of the site. A call of flush_messages must follow."""
@@ -126,18 +129,20 @@ class ConfigurationGossip:
         elif (future := self._pending_chunks.get((peer, message.offset))) and not future.done():
             future.set_result(message)
 
-    def run_checks(self) -> None:
-        """Queue the announcements and start the fetch that are due. Call it periodically."""
+    def run_checks(self, check_count: int) -> None:
+        """Queue the announcements and start the fetch that are due, once per CHECK_INTERVAL_NS."""
         configuration, now_s = self._get_configuration(), time.monotonic()
         site, access = configuration.site, configuration.access
         missed_decisions = self._synchronizer.list_missed_decisions()
         if self._announced_decisions != frozenset(missed_decisions):
-            self._announced_decisions, self._announcement_s = frozenset(missed_decisions), 0.0
+            self._announced_decisions, self._is_announcement_due = frozenset(missed_decisions), True
         connected_peers = set(filter(self._links.is_connected, self._peers))
         if connected_peers != self._connected_peers:
-            self._connected_peers, self._announcement_s = connected_peers, 0.0
-        if configuration.checksum and now_s >= self._announcement_s:
-            self._announcement_s = now_s + _ANNOUNCEMENT_INTERVAL_S
+            self._connected_peers, self._is_announcement_due = connected_peers, True
+        # A repetition shares its packets, and the peer's wake-up, with the balancer's report.
+        self._is_announcement_due |= check_count % _CHECKS_PER_ANNOUNCEMENT == 0
+        if configuration.checksum and self._is_announcement_due:
+            self._is_announcement_due = False
             announcement = Announcement(
                 site.compute_identity(),
                 site.revision,
@@ -183,7 +188,10 @@ class ConfigurationGossip:
     def _queue_message(self, peer: Replica, message: GossipMessage) -> None:
         if self._context.environment.can_send_to_peer(peer.node):
             payload = msgspec.msgpack.encode(message)
-            self._links.queue_message(peer, GOSSIP_SECTOR, payload, is_bulk=False)
+            is_periodic = isinstance(message, Announcement)
+            self._links.queue_message(
+                peer, GOSSIP_SECTOR, payload, is_bulk=False, is_periodic=is_periodic
+            )
 
     def _renew_lease(self, duration_ns: int) -> None:
         """Make the node's other fetches wait. A race only costs a second transfer."""

@@ -35,7 +35,10 @@ from polefuse.server.runtime.worker_configuration import WorkerConfiguration
 
 _POLL_INTERVAL_S: Final = 3.0
 _NODES_PER_POLL: Final = 3
+# After a failed poll. If all nodes asked all others at once, their timeouts would feed each other.
+_POLL_GROWTH_FACTOR: Final = 4
 _VOTE_POLL_INTERVAL_S: Final = 1.0
+_VOTERS_PER_POLL: Final = 20
 # The supervisor does not answer while its disk stalls.
 _ADOPTION_TIMEOUT_S: Final = 5.0
 # Exceeds the time between two polls of a node while every adoption times out.
@@ -189,7 +192,7 @@ class ConfigurationSynchronizer:
             await self.poll_nodes()
 
     async def poll_nodes(self) -> None:
-        """Ask several nodes and, if they fail, the rest. Return when one has answered.
+        """Ask several nodes, and more while all fail. Return when one has answered.
 
         If none does and one has an unknown authority, the site may have replaced all credentials.
         """
@@ -207,8 +210,11 @@ class ConfigurationSynchronizer:
                 )
 
     async def _poll_until_answer(self) -> bool:
-        chosen = self._choose_nodes()
-        for nodes in (chosen, [node for node in self._list_peers() if node not in chosen]):
+        remaining, count = self._list_peers(), _NODES_PER_POLL
+        random.shuffle(remaining)
+        while remaining:
+            nodes, remaining = remaining[:count], remaining[count:]
+            count *= _POLL_GROWTH_FACTOR
             requests = [self._start_request(self._poll_node(node)) for node in nodes]
             for request in asyncio.as_completed(requests):
                 if await request:
@@ -217,12 +223,19 @@ class ConfigurationSynchronizer:
 
     async def recover_vote(self) -> None:
         """Offer the supervisor the peers' votes until this node's own vote counts."""
-        while self._get_configuration().lacks_earlier_votes:
-            nodes = self._list_peers()
+        votes: dict[int, msgspec.Raw] = {}  # by node ID, from its latest poll
+        poll_times_s: dict[int, float] = {}  # by node ID
+        while (configuration := self._get_configuration()).lacks_earlier_votes:
+            nodes = [node for node in self._list_peers() if node in configuration.vote_weights]
+            nodes.sort(key=lambda node: (poll_times_s.get(node.id, 0.0), random.random()))
+            del nodes[_VOTERS_PER_POLL:]
+            poll_times_s |= dict.fromkeys((node.id for node in nodes), time.monotonic())
             answers = await asyncio.gather(
                 *(self._fetch_document(node, "/v1/admin/vote", {}) for node in nodes)
             )
-            votes = {
+            for node in nodes:
+                votes.pop(node.id, None)
+            votes |= {
                 node.id: msgspec.Raw(content)
                 for node, (status, content) in zip(nodes, answers, strict=True)
                 if status == HTTPStatus.OK

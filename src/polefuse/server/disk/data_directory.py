@@ -75,8 +75,10 @@ class DataDirectory:
             suffix = path.name.removeprefix("sector-")
             with contextlib.suppress(OSError):
                 has_votes = any((path / name).exists() for name in VOTE_FILE_NAMES)
-                if suffix.isdecimal() and has_votes and any(path.glob("*.index")):
-                    history_id = read_history_id(LocalFileSystem(path), *VOTE_FILE_NAMES)
+                index_path = next(path.glob("*.index"), None)
+                if suffix.isdecimal() and has_votes and index_path:
+                    names = *VOTE_FILE_NAMES, index_path.name
+                    history_id = read_history_id(LocalFileSystem(path), *names)
                     histories[int(suffix)] = f"{history_id:016x}"
         return histories
 

@@ -23,6 +23,7 @@ from polefuse.constants import PEER_PROTOCOL_VERSION
 from polefuse.errors import InputError
 from polefuse.logs import log_info, log_warning
 from polefuse.name_resolution import resolve_host
+from polefuse.replication.messages import is_heartbeat
 from polefuse.server.network.peer_listener import PeerListener
 from polefuse.server.network.peer_socket import PeerSocket
 from polefuse.server.network.tls import TlsContexts
@@ -37,7 +38,7 @@ _GREETING: Final = struct.Struct("<HHH?Q")
 _HEADER: Final = struct.Struct("<II")
 _HEARTBEAT: Final = _HEADER.pack(0, 0)
 # The sender's UDP port and its ChannelOffer: the first message in each direction of a frame link.
-_OFFER: Final = struct.Struct("<HQ16sI")
+_OFFER: Final = struct.Struct("<HQ16sII")
 _OFFER_SECTOR: Final = 2**32 - 1
 _MAX_PAYLOAD_BYTES: Final = 64 << 20
 _MAX_QUEUED_BYTES: Final = 1 << 20
@@ -59,6 +60,7 @@ _MAX_IDLE_INTERVALS: Final = 3
 # TCP's retransmission back-off would keep a connection idle long after a partition has healed.
 _MAX_SILENT_INTERVALS: Final = 6
 _BULK_INTERVAL_FACTOR: Final = 3
+_BUSY_UTILIZATION: Final = 0.5  # of the worker; see Endpoint
 _get_block_header: Final = operator.itemgetter(slice(BLOCK_HEADER.size))
 
 # Called with the node ID and worker of each sender, and with its messages.
@@ -278,9 +280,14 @@ class PeerLinks:
         channels = self._endpoint.channels.items()
         return sorted({node for (node, _), channel in channels if channel.is_blocked})
 
-    def queue_message(self, peer: Replica, sector: int, payload: bytes, is_bulk: bool) -> None:
+    def queue_message(
+        self, peer: Replica, sector: int, payload: bytes, is_bulk: bool, is_periodic: bool = False
+    ) -> None:
         """Append a message to the next flush_messages, or drop it if peer cannot take it."""
-        if not is_bulk and self._endpoint.queue_message((peer.node, peer.worker), sector, payload):
+        is_periodic = is_periodic or is_heartbeat(payload)
+        if not is_bulk and self._endpoint.queue_message(
+            (peer.node, peer.worker), sector, payload, is_periodic
+        ):
             self.sent_bytes += len(payload)
             return
         connection = self._connections_by_key.get((peer.node, peer.worker, is_bulk))
@@ -299,8 +306,9 @@ class PeerLinks:
             self._unflushed.pop().flush_messages()
         return self._endpoint.deadline_ns
 
-    def check_liveness(self) -> None:
+    def check_liveness(self, utilization: float = 0.0) -> None:
         """Send heartbeats and abort silent connections. Call four times a second."""
+        self._endpoint.is_busy = utilization > _BUSY_UTILIZATION
         confirmed_peers = set()
         for peer, channel in self._endpoint.channels.items():
             self._connections_by_key[*peer, False].observe_channel(channel)
@@ -335,7 +343,11 @@ class PeerLinks:
 
     def _send_offer(self, connection: _Connection) -> None:
         max_bytes = self.peer_socket.max_block_bytes
-        offer = ChannelOffer(secrets.randbits(64), secrets.token_bytes(16), max_bytes)
+        # The TLS handshake has crossed the path in segments of this size, unless it was shorter.
+        tcp_socket = connection.transport.get_extra_info("socket")
+        segment_bytes = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+        packet_bytes = min(segment_bytes, self._environment.max_packet_bytes)
+        offer = ChannelOffer(secrets.randbits(64), secrets.token_bytes(16), max_bytes, packet_bytes)
         connection.local_offer = offer
         connection.queue_message(_OFFER_SECTOR, _OFFER.pack(self.peer_socket.port, *offer))
         connection.flush_messages()

@@ -15,6 +15,7 @@ from polefuse.server.transport.channel import Burst
 _UDP_SEGMENT: Final = 103
 _UDP_GRO: Final = 104
 _MAX_SEGMENT_COUNT: Final = 54
+_MAX_SEND_BYTES: Final = 65_000
 _MAX_BUFFER_BYTES: Final = 1 << 16
 _BUFFERS_PER_CALL: Final = 64
 # Bounds the time that one read can take under a flood.
@@ -53,7 +54,7 @@ class PeerSocket:
         packets, size = memoryview(burst[0]), burst[1]
         step, options = size, []
         if self._has_offload:
-            step *= _MAX_SEGMENT_COUNT
+            step *= min(_MAX_SEGMENT_COUNT, _MAX_SEND_BYTES // size)
             options = [(socket.SOL_UDP, _UDP_SEGMENT, size.to_bytes(2, sys.byteorder))]
         try:
             for start in range(0, len(packets), step):

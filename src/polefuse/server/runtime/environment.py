@@ -9,6 +9,7 @@ from pathlib import Path
 import platformdirs
 
 from polefuse.errors import InputError
+from polefuse.server.transport.blocks import MAX_PACKET_BYTES
 from polefuse.server.transport.channel import Burst
 from polefuse.storage.file_system import LocalFileSystem
 from polefuse.storage.host_record import HostRecordFile
@@ -35,6 +36,8 @@ class NodeEnvironment:
 
     Fault injection overrides these methods; a node has no other way to simulate a fault.
     """
+
+    max_packet_bytes = MAX_PACKET_BYTES  # of UDP payload to a peer, if the path carries it
 
     def read_wall_ns(self) -> int:
         """Return the machine's Unix time."""

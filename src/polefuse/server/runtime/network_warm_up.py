@@ -9,7 +9,12 @@ from polefuse.sector.frame_plan import NO_GRANTS
 from polefuse.sector.grant_sealing import GRANT_TARGET, GrantDrafts
 from polefuse.sector.upload_opening import UPLOAD_KEY, index_batch, open_uploads
 from polefuse.server.network.pole_socket import compile_socket_kernels
-from polefuse.server.transport.blocks import add_packets, create_assembly, seal_block
+from polefuse.server.transport.blocks import (
+    MIN_PACKET_BYTES,
+    add_packets,
+    create_assembly,
+    seal_block,
+)
 from polefuse.wire.downlink import DownlinkSealer, GrantRecord
 
 
@@ -17,7 +22,7 @@ def compile_network_kernels() -> None:
     """Call each kernel with empty arguments of the types that a worker passes."""
     cipher = NativeCipher(bytes(16), Operation.ENCRYPT_GCM)
     seal_block(cipher.handle, 0, 0, b"", False)
-    add_packets(0, create_assembly(0), 0, b"", 0)
+    add_packets(0, create_assembly(0), 0, MIN_PACKET_BYTES, b"", 0)
     compile_socket_kernels()
     entries, keys, log = np.empty((4, 0), np.int64), np.empty(0, UPLOAD_KEY), np.empty(0, np.uint8)
     addresses = create_address_table(1)

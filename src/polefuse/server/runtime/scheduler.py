@@ -7,6 +7,7 @@ from typing import Final, Protocol
 
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.logs import abort_worker
+from polefuse.sector.replica import STARTED_FUSION_RANK
 from polefuse.server.runtime.deadline_timer import DeadlineTimer
 
 CHECK_INTERVAL_NS: Final = 250 * MILLISECOND_NS
@@ -16,8 +17,6 @@ _CHECK_SLACK_NS: Final = FRAME_PERIOD_NS
 _MAX_TIMER_RUN_NS: Final = 3 * MILLISECOND_NS // 2
 # A timer waits up to this long for another, whose wake-up it then shares.
 _TIMER_SLACK_NS: Final = 3 * MILLISECOND_NS // 2
-# A standby's timer precedes an owner's that is up to this much older. More could starve owners.
-_STANDBY_PRIORITY_NS: Final = 5 * MILLISECOND_NS
 
 
 class ScheduledReplica(Protocol):
@@ -25,19 +24,14 @@ class ScheduledReplica(Protocol):
 
     deadline_ns: int  # monotonic
 
-    @property
-    def is_owner(self) -> bool:
-        """Whether handle_timer is likely to fuse a frame."""
+    def get_timer_rank(self, now_ns: int) -> int:
+        """Return 0 if handle_timer will not fuse a frame, and else the order of that fusion."""
 
     def handle_timer(self) -> None:
         """Do the work that is due, and queue the resulting peer messages."""
 
     def apply_effects(self) -> None:
         """Carry out the other effects of the inputs since the previous call."""
-
-
-def _compute_timer_order(replica: ScheduledReplica) -> int:
-    return replica.deadline_ns + replica.is_owner * _STANDBY_PRIORITY_NS
 
 
 class Scheduler:
@@ -113,18 +107,27 @@ class Scheduler:
             self._queue_run()
 
     def _run_timers(self) -> None:
-        """Run due timers for _MAX_TIMER_RUN_NS; standbys first, as owners await their relays."""
+        """Run due timers for _MAX_TIMER_RUN_NS. Fusions come last, as peers await the others.
+
+        A fusion that has started always gets a step: on a saturated worker, a short timer is always
+        due, and that fusion's replica handles no vote until it has ended.
+        """
         self._is_run_queued = False
         now_ns = time.monotonic_ns()
-        due = [replica for replica in self._replicas if replica.deadline_ns <= now_ns]
-        if len(due) > 1:
-            due.sort(key=_compute_timer_order)
-        for replica in due:
-            if self.unapplied and replica.is_owner:
+        due = [(0, replica) for replica in self._replicas if replica.deadline_ns <= now_ns]
+        if len(due) > 1 or self.unapplied:
+            due = [(replica.get_timer_rank(now_ns), replica) for _, replica in due]
+            due.sort(key=lambda item: (item[0], item[1].deadline_ns))
+        has_time = True
+        for rank, replica in due:
+            if not has_time and rank != STARTED_FUSION_RANK:
+                continue
+            if self.unapplied and rank:
                 self._apply_effects()
             replica.handle_timer()
-            if time.monotonic_ns() - now_ns > _MAX_TIMER_RUN_NS:
+            if rank:
                 break
+            has_time = time.monotonic_ns() - now_ns <= _MAX_TIMER_RUN_NS
         is_check_due = now_ns >= self._check_ns
         if is_check_due:
             # A pause of this process counts as one interval.

@@ -33,6 +33,7 @@ from polefuse.server.history.jobs import ReplicaFiles
 from polefuse.server.network.peer_links import PeerLinks
 from polefuse.server.network.pole_socket import PoleSocket
 from polefuse.server.runtime.core_wait import get_core_wait_meter
+from polefuse.server.runtime.heap import start_population
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.rate_meter import RateMeter
 from polefuse.server.runtime.scheduler import Scheduler
@@ -123,6 +124,7 @@ class SectorDriver:
             worker_load,
             context.bundles.loaded,
         )
+        start_population(self._replica.list_working_arrays())
         self._trace = TraceRing(context.node.id, sector.phase_ns)
         self._replica.outcomes.observe_abstains = self._trace.record_abstains
 
@@ -139,6 +141,19 @@ class SectorDriver:
         """State whether the node has the credentials that an owner needs."""
         self._replica.set_can_own(can_own)
 
+    def set_priorities(self, nodes: tuple[int, ...]) -> None:
+        """Prefer the members as owner and standby in this order; if empty, in the epoch's."""
+        self._replica.set_priorities(nodes)
+
+    def list_role_orders(self) -> list[tuple[int, ...]]:
+        """Return the members' roles, and then the other orders that would take effect."""
+        return self._replica.list_role_orders(self._read_clocks())
+
+    @property
+    def busy_ns(self) -> int:
+        """The total duration of this replica's work."""
+        return self._busy_ns
+
     def configure_sector(self, site: Site, sector: Sector) -> None:
         """Start the replica, or give it a new target configuration."""
         self._sector = sector
@@ -148,7 +163,8 @@ class SectorDriver:
             self._revision = site.revision
             self._replica.set_target(build_sector_settings(site, fill_empty_sector(sector)))
         frame_bytes = max(
-            _BUFFER_MARGIN * sector.budget_bytes, _MIN_BUFFER_BYTES_PER_POLE * len(sector.poles)
+            _BUFFER_MARGIN * sector.total_budget_bytes,
+            _MIN_BUFFER_BYTES_PER_POLE * len(sector.poles),
         )
         # With a buffer of more than a frame, the replica's own timers read the socket in time.
         self._poll_interval_ns = FRAME_PERIOD_NS * self._pole_socket.buffer_bytes // frame_bytes
@@ -164,9 +180,9 @@ class SectorDriver:
         path = self._context.data_directory.get_sector_path(self._sector.id)
         return ReplicaFiles(path, self._location, self._storage.history_id)
 
-    @property
-    def is_owner(self) -> bool:
-        return self._replica.owner_node == self._links.local.node
+    def get_timer_rank(self, now_ns: int) -> int:
+        """Return SectorReplica.get_timer_rank."""
+        return self._replica.get_timer_rank(now_ns)
 
     def handle_timer(self) -> None:
         """Read the poles' datagrams, and do the work that is due."""
@@ -178,7 +194,7 @@ class SectorDriver:
         self._run_step(self._poll_inputs)
         if (collection := replica.proposed_collection) and collection is not previous:
             offset_ns, end_ns = replica.clock_offset_ns, time.monotonic_ns()
-            self._trace.record_proposal(collection, start_ns + offset_ns, end_ns + offset_ns)
+            self._trace.record_proposal(collection, collection.close_ns, end_ns + offset_ns)
 
     def get_trace(self) -> TraceRing:
         """Return the trace of this replica's recent frames."""
@@ -215,6 +231,10 @@ class SectorDriver:
     def read_wall_ns(self) -> int:
         """Return this node's wall clock, to which ReplicaStatus.clock_offset_ns refers."""
         return self._environment.read_wall_ns()
+
+    def find_slow_member(self) -> int | None:
+        """Return the member whose live streams subscribers should avoid, if there is one."""
+        return self._replica.find_slow_member(self._read_clocks())
 
     def get_epoch(self, frame: int) -> Epoch | None:
         """Return the epoch of frame."""

@@ -53,6 +53,7 @@ from polefuse.server.runtime.compilation import load_node_kernels
 from polefuse.server.runtime.control import ChangeReply, RequestKind, WorkerChannel
 from polefuse.server.runtime.cores import pin_process, select_cores
 from polefuse.server.runtime.environment import NodeEnvironment, get_host_directory
+from polefuse.server.runtime.heap import release_free_pages
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.worker import run_worker
 from polefuse.server.runtime.worker_configuration import (
@@ -367,7 +368,9 @@ def run_node(
     load_node_kernels(bundles.site_bundle, configuration.site.policy, _log_compilation)
     supervisor = _Supervisor(context, store, listeners)
     # Keeps the collector from visiting, and thereby copying, the pages shared with the workers.
+    gc.collect()
     gc.freeze()
+    release_free_pages()
     start_exit_recorder(context)
     log_info("node_started", url=local_node.get_api_url(), workers=local_node.workers)
     supervisor.run_workers()

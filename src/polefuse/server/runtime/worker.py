@@ -49,8 +49,13 @@ from polefuse.server.network.sockets import WorkerListeners
 from polefuse.server.network.tls import TlsContexts
 from polefuse.server.runtime.control import SupervisorChannel
 from polefuse.server.runtime.core_wait import read_runnable_ns
-from polefuse.server.runtime.heap import collapse_huge_pages, release_free_pages, use_single_arena
+from polefuse.server.runtime.heap import (
+    collapse_huge_pages,
+    start_heap_maintenance,
+    use_single_arena,
+)
 from polefuse.server.runtime.node_context import NodeContext
+from polefuse.server.runtime.role_balancing import BALANCING_SECTOR, RoleBalancing
 from polefuse.server.runtime.scheduler import CHECK_INTERVAL_NS, Scheduler
 from polefuse.server.runtime.sector_driver import SectorDriver
 from polefuse.server.runtime.worker_configuration import WorkerConfiguration
@@ -65,7 +70,6 @@ _RESTART_DELAY_S: Final = 1.0  # of a replica that has failed
 # A change that a peer already uses normally arrives within this time, so the streams stay open.
 _MAX_OUTDATED_CHECKS: Final = 2 * SECOND_NS // CHECK_INTERVAL_NS
 _CHECKS_PER_CLOCK_UPDATE: Final = SECOND_NS // CHECK_INTERVAL_NS
-_CHECKS_PER_HEAP_TRIM: Final = 10 * SECOND_NS // CHECK_INTERVAL_NS
 
 
 class _Worker:
@@ -95,12 +99,16 @@ class _Worker:
         self._check_count = self._outdated_check_count = 0
         self._identities = identities = PeerIdentities(context.node.id, context.data_directory.path)
         self._worker_load = load = WorkerLoad(read_runnable_ns, time.process_time_ns)
+        self._balancing = RoleBalancing(
+            self._links, self._drivers, lambda: self._throttle.used_ns + self._read_throttle.used_ns
+        )
         self._reporter = StatusReporter(
             context.status,
             self._links,
             self._drivers,
             identities.public_keys,
             history.pacer.get_fetched_bytes,
+            self._balancing.balancer,
         )
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
         self._authorizer = Authorizer(
@@ -158,9 +166,6 @@ class _Worker:
             self._maintain_sectors(),
             self._maintain_pole_keys(),
             self._history.supervise_process(),
-            self._context.status.follow_stored_histories(
-                lambda: self._node.configuration.site.revision
-            ),
             serve_application(application, listeners.api, self._tls.api, self._throttle),
         ]
         if self._links.local.worker == 0:
@@ -195,6 +200,7 @@ class _Worker:
         peers = {peer for sector in site.sectors for peer in sector.replicas + sector.retiring}
         self._links.set_peers({(site.get_node(peer.node), peer.worker) for peer in peers})
         self._gossip.set_peers({peer for peer in peers if peer.node in self._node_ids})
+        self._balancing.set_site(site)
         self._reconfigured.set()
         self._keys_changed.set()
 
@@ -219,6 +225,8 @@ class _Worker:
                         self._drivers[sector].receive_message(node, worker, payload)
                     elif sector == GOSSIP_SECTOR:
                         self._gossip.receive_message(Replica(node, worker), payload)
+                    elif sector == BALANCING_SECTOR:
+                        self._balancing.receive_message(Replica(node, worker), payload)
         self._scheduler.finish_inputs(has_read_peers=True)
 
     async def _maintain_pole_keys(self) -> None:
@@ -357,13 +365,12 @@ class _Worker:
 
     def _run_checks(self) -> None:
         self._history.pacer.set_copy_share(self._worker_load.copy_share)
-        self._links.check_liveness()
-        self._gossip.run_checks()
+        self._links.check_liveness(self._worker_load.utilization)
+        self._check_count += 1
+        self._gossip.run_checks(self._check_count)
         self._check_access_revision()
         self._authorizer.expire_tokens()
-        self._check_count += 1
-        if self._check_count % _CHECKS_PER_HEAP_TRIM == 0:
-            release_free_pages()
+        self._balancing.run_checks(self._check_count)
         if self._check_count % _CHECKS_PER_CLOCK_UPDATE == 0:
             self._publish_group_clock()
         self._reporter.refresh_status(self._check_count)
@@ -397,4 +404,5 @@ def run_worker(
     configure_logging(BackgroundHandler(), node=context.node.name, worker=index)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     start_run_recorder(context)
+    start_heap_maintenance()
     uvloop.run(serve())

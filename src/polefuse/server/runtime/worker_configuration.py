@@ -59,9 +59,9 @@ def build_worker_configurations(
     site = configuration.site
     topology = build_topology(site)
     routes: dict[int, SectorRoute] = {}
-    removed_ids = {sector.id: sector.removed_intersection_ids for sector in site.sectors}
+    removed_ids = {sector.id: sector.removed_intersection_ids for sector in site.radio_sectors}
     for sector in topology.sectors:
-        route = SectorRoute(sector.id, sector.phase_ms, sector.replicas)
+        route = SectorRoute(sector.id, sector.phase_ms, sector.replicas, shard=sector.shard)
         routes.update((intersection.id, route) for intersection in sector.intersections)
         routes |= dict.fromkeys(removed_ids[sector.id], replace(route, is_removed=True))
     scoped_ids = {key for token in configuration.access.tokens for key in token.intersections}

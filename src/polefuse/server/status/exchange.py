@@ -1,12 +1,11 @@
 """Assembly of a node's status from the reports of its processes."""
 
-import asyncio
 import contextlib
 import os
 import resource
 import shutil
+import sys
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
@@ -26,10 +25,10 @@ from polefuse.node_api.status import (
 )
 from polefuse.server.disk.data_directory import DataDirectory
 from polefuse.server.status.board import StatusBoard
+from polefuse.server.status.stored_histories import StoredHistories
 from polefuse.storage.file_system import compute_headroom_bytes
 
 _MAXRSS_UNIT_BYTES: Final = 1024
-_REVISION_POLL_INTERVAL_S: Final = 0.5
 
 
 class WorkerReport(msgspec.Struct, frozen=True):
@@ -69,6 +68,10 @@ def measure_usage() -> ProcessUsage:
     return ProcessUsage(cpu_seconds, own.ru_maxrss * _MAXRSS_UNIT_BYTES)
 
 
+def _count_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+
+
 def _mark_unresponsive(report: WorkerReport) -> WorkerReport:
     problems = (f"worker {report.worker.index} does not respond",)
     worker = replace(report.worker, is_ready=False, problems=problems)
@@ -80,9 +83,9 @@ class StatusExchange:
 
     def __init__(self, node: Node, model_hash: str, data_directory: Path) -> None:
         self._data_directory = data_directory
-        self._stored_histories = DataDirectory(data_directory).read_stored_histories()
+        self.stored_histories = StoredHistories(data_directory)
         self._disk = DiskUsage(0, 0)
-        self._node = node
+        self._node, self._core_count = node, _count_cores()
         self._model_hash = model_hash
         self._start_s = time.monotonic()
         self._board = StatusBoard(node.workers + 1)
@@ -118,19 +121,6 @@ class StatusExchange:
         previous_payload, count = self._silent_checks.get(index, (None, 0))
         self._silent_checks[index] = payload, count + 1 if payload == previous_payload else 0
         return self._silent_checks[index][1]
-
-    async def follow_stored_histories(self, get_site_revision: Callable[[], int]) -> None:
-        """Reread the stored histories when the site revision or the set of directories changes."""
-        directory, previous_state = DataDirectory(self._data_directory), None
-        while True:
-            with contextlib.suppress(OSError):
-                state = get_site_revision(), await asyncio.to_thread(directory.list_sector_paths)
-                if state != previous_state:
-                    self._stored_histories = await asyncio.to_thread(
-                        directory.read_stored_histories
-                    )
-                    previous_state = state
-            await asyncio.sleep(_REVISION_POLL_INTERVAL_S)
 
     def publish_report(self, report: WorkerReport) -> None:
         """Update the calling worker's report."""
@@ -180,7 +170,8 @@ class StatusExchange:
             + sum(worker.replica_failure_count for worker in workers),
             workers=workers,
             sectors=sorted((item for r in reports for item in r.sectors), key=lambda item: item.id),
-            stored_histories=self._stored_histories,
+            stored_histories=self.stored_histories.by_sector,
             configuration=oldest.configuration,
             last_backup_s=supervisor.last_backup_s,
+            core_count=self._core_count,
         )

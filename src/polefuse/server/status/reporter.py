@@ -7,9 +7,12 @@ from collections.abc import Callable, Mapping
 from operator import attrgetter
 from typing import Final
 
+from msgspec.structs import replace
+
+from polefuse.balancing.balancer import Balancer
 from polefuse.constants import SECOND_NS
 from polefuse.logs import log_error, log_info, log_warning
-from polefuse.node_api.status import NodeStatus, WorkerStatus
+from polefuse.node_api.status import HostedSectorStatus, NodeStatus, ReplicaWork, WorkerStatus
 from polefuse.replication.interface import ReplicaStatus
 from polefuse.server.network.peer_links import PeerLinks
 from polefuse.server.runtime.cores import measure_core_seconds
@@ -44,7 +47,9 @@ class StatusReporter:
         drivers: Mapping[int, SectorDriver],
         peer_public_keys: dict[int, bytes],
         get_fetched_bytes: Callable[[], int],
+        balancer: Balancer,
     ) -> None:
+        self._balancer = balancer
         self._get_fetched_bytes = get_fetched_bytes
         self._peer_public_keys = peer_public_keys
         self.sector_problems: dict[int, str] = {}  # by sector ID
@@ -97,12 +102,16 @@ class StatusReporter:
         os.eventfd_read(self._request_descriptor)
         self._publish_status()
 
+    def _add_work(self, status: HostedSectorStatus) -> HostedSectorStatus:
+        group = self._balancer.groups.get(status.id)
+        return replace(status, work=ReplicaWork(*group.compute_member_works())) if group else status
+
     def _publish_status(self) -> None:
         """Make this worker's status visible to the whole node."""
         self._published_configuration = self.configuration
         site, access = self.configuration.site, self.configuration.access
         statuses = {sector_id: driver.get_status() for sector_id, driver in self._drivers.items()}
-        sectors = list(statuses.values())
+        sectors = [*map(self._add_work, statuses.values())]
         for status in sectors:
             _log_changes(status.id, self._logged_statuses.get(status.id), status.replication)
         self._logged_statuses = {status.id: status.replication for status in sectors}
@@ -134,6 +143,8 @@ class StatusReporter:
             peer_public_keys=self._peer_public_keys,
             fetched_history_bytes=self._get_fetched_bytes(),
             added_sector_ids=tuple(self.configuration.added_sector_ids.intersection(statuses)),
+            slowness=self._balancer.meter.slowness,
+            cpu_slowness=self._balancer.meter.cpu_slowness,
         )
         summary = self.configuration.status
         self._exchange.publish_report(
@@ -144,6 +155,7 @@ class StatusReporter:
 
     async def read_node_status(self) -> NodeStatus:
         """Return this worker's current status with the other workers' recent reports."""
+        await self._exchange.stored_histories.refresh_histories(self.configuration.site.revision)
         oldest_s = time.monotonic() - _MAX_REPORT_AGE_S
         self._publish_status()
         for _ in range(_POLL_COUNT):

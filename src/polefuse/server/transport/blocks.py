@@ -20,34 +20,38 @@ from polefuse.wire.crypto import FULL_TAG_BYTES
 BLOCK_HEADER: Final = struct.Struct("<QQI")
 PACKET_HEADER: Final = struct.Struct(BLOCK_HEADER.format + "B")  # with the index of the shard
 _HEADER_BYTES: Final = BLOCK_HEADER.size
-_MAX_PACKET_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
-_MAX_SHARD_BYTES: Final = _MAX_PACKET_BYTES - PACKET_HEADER.size
+# The range of a channel's limit on the UDP payload. The maximum is that of jumbo frames over IPv6.
+MIN_PACKET_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
+MAX_PACKET_BYTES: Final = 8952
+_PACKET_HEADER_BYTES: Final = PACKET_HEADER.size
 # A protected block has two parity shards, and one more for this many data shards.
 _DATA_SHARDS_PER_PARITY: Final = 32
 _MAX_DATA_SHARDS: Final = 224
 assert _MAX_DATA_SHARDS + _MAX_DATA_SHARDS // _DATA_SHARDS_PER_PARITY + 2 <= MAX_SHARD_COUNT
-MAX_BLOCK_BYTES: Final = _MAX_DATA_SHARDS * _MAX_SHARD_BYTES - FULL_TAG_BYTES
+MAX_BLOCK_BYTES: Final = _MAX_DATA_SHARDS * (MIN_PACKET_BYTES - PACKET_HEADER.size) - FULL_TAG_BYTES
 
 # An assembly holds a flag for each shard that has arrived, the block's header, and the shards.
 CONTENT_OFFSET: Final = MAX_SHARD_COUNT + _HEADER_BYTES
 # The results of add_packets. With the last two, the assembly holds the decrypted content.
 INCOMPLETE, FORGED, COMPLETE, REPAIRED = range(4)
 
-_PACKETS: Final = np.empty(MAX_SHARD_COUNT * _MAX_PACKET_BYTES, np.uint8)
+_PACKETS: Final = np.empty(MAX_SHARD_COUNT * MIN_PACKET_BYTES + 3 * MAX_PACKET_BYTES, np.uint8)
 _PACKETS_VIEW: Final = _PACKETS.data
 
 
 @inline_kernel
-def _compute_layout(content_bytes: int) -> tuple[int, int, int]:
+def _compute_layout(content_bytes: int, max_packet_bytes: int) -> tuple[int, int, int]:
     """Return the number of data shards, that of all shards if protected, and their size."""
-    data_count = -(-(content_bytes + FULL_TAG_BYTES) // _MAX_SHARD_BYTES)
+    data_count = -(-(content_bytes + FULL_TAG_BYTES) // (max_packet_bytes - _PACKET_HEADER_BYTES))
     shard_bytes = -(-(content_bytes + FULL_TAG_BYTES) // data_count)
     return data_count, data_count + 2 + data_count // _DATA_SHARDS_PER_PARITY, shard_bytes
 
 
 @kernel
-def _seal_packets(cipher: int, block: bytes, is_protected: bool, packets: Bytes) -> tuple[int, int]:
-    data_count, count, shard_bytes = _compute_layout(len(block) - _HEADER_BYTES)
+def _seal_packets(
+    cipher: int, block: bytes, is_protected: bool, max_packet_bytes: int, packets: Bytes
+) -> tuple[int, int]:
+    data_count, count, shard_bytes = _compute_layout(len(block) - _HEADER_BYTES, max_packet_bytes)
     count = count if is_protected else data_count + 1
     sealed, position = np.zeros(_HEADER_BYTES + count * shard_bytes, np.uint8), 0
     write_bytes(sealed, 0, np.frombuffer(block, np.uint8))
@@ -62,31 +66,41 @@ def _seal_packets(cipher: int, block: bytes, is_protected: bool, packets: Bytes)
 
 
 def seal_block(
-    cipher: int, channel_id: int, sequence: int, content: bytes, is_protected: bool
+    cipher: int,
+    channel_id: int,
+    sequence: int,
+    content: bytes,
+    is_protected: bool,
+    max_packet_bytes: int = MIN_PACKET_BYTES,
 ) -> tuple[bytes, int]:
     """Return the concatenated packets of up to MAX_BLOCK_BYTES of content, and the size of each."""
     if len(content) > MAX_BLOCK_BYTES:
         raise ValueError(f"content has {len(content)} bytes, expected at most {MAX_BLOCK_BYTES}")
     block = BLOCK_HEADER.pack(channel_id, sequence, len(content)) + content
-    size, packet_bytes = _seal_packets(cipher, block, is_protected, _PACKETS)
+    size, packet_bytes = _seal_packets(cipher, block, is_protected, max_packet_bytes, _PACKETS)
     return bytes(_PACKETS_VIEW[:size]), packet_bytes
 
 
-def create_assembly(content_bytes: int) -> bytearray:
+def create_assembly(content_bytes: int, max_packet_bytes: int = MIN_PACKET_BYTES) -> bytearray:
     """Return the buffer in which add_packets collects a block."""
     sealed_bytes = content_bytes + FULL_TAG_BYTES
-    parity_bytes = sealed_bytes // _DATA_SHARDS_PER_PARITY + 2 * min(sealed_bytes, _MAX_SHARD_BYTES)
+    parity_bytes = sealed_bytes // _DATA_SHARDS_PER_PARITY + 2 * min(sealed_bytes, max_packet_bytes)
     # Rounding adds less than a byte to each shard.
     return bytearray(CONTENT_OFFSET + sealed_bytes + parity_bytes + MAX_SHARD_COUNT)
 
 
 @kernel
 def add_packets(
-    cipher: int, assembly: bytearray, content_bytes: int, buffer: bytes, start: int
+    cipher: int,
+    assembly: bytearray,
+    content_bytes: int,
+    max_packet_bytes: int,
+    buffer: bytes,
+    start: int,
 ) -> tuple[int, int]:
     """Add the packets from start that have the same header. Return their end, and the result."""
     state, packets = np.frombuffer(assembly, np.uint8), np.frombuffer(buffer, np.uint8)
-    data_count, count, shard_bytes = _compute_layout(content_bytes)
+    data_count, count, shard_bytes = _compute_layout(content_bytes, max_packet_bytes)
     is_present, header = state[:count], packets[start : start + _HEADER_BYTES]
     shards = state[CONTENT_OFFSET:][: count * shard_bytes].reshape(count, shard_bytes)
     while start + _HEADER_BYTES + 1 + shard_bytes <= len(packets):

@@ -17,6 +17,8 @@ from polefuse.server.transport.blocks import (
     FORGED,
     INCOMPLETE,
     MAX_BLOCK_BYTES,
+    MAX_PACKET_BYTES,
+    MIN_PACKET_BYTES,
     REPAIRED,
     add_packets,
     create_assembly,
@@ -25,9 +27,11 @@ from polefuse.server.transport.blocks import (
 from polefuse.server.transport.erasure_code import MAX_SHARD_COUNT
 
 # An empty block follows the last unacknowledged one, so that the peer notices its complete loss.
-# The delay starts at the minimum while the transport is protected, and doubles with each probe.
-_MIN_PROBE_DELAY_NS: Final = 4 * MILLISECOND_NS
-_MAX_PROBE_DELAY_NS: Final = 128 * MILLISECOND_NS
+# The delay doubles with each probe. Endpoint chooses the first.
+MIN_PROBE_DELAY_NS: Final = 4 * MILLISECOND_NS
+MAX_PROBE_DELAY_NS: Final = 128 * MILLISECOND_NS
+# After periodic messages alone, the peer's own periodic ones usually bring the acknowledgement.
+_PERIODIC_PROBE_DELAY_NS: Final = 500 * MILLISECOND_NS
 # Without an acknowledgement for this long, the channel refuses messages until a probe is answered.
 _ACKNOWLEDGEMENT_TIMEOUT_NS: Final = SECOND_NS
 _BLOCKED_PROBE_COUNT: Final = 12
@@ -51,6 +55,7 @@ class ChannelOffer(NamedTuple):
     channel_id: int  # 64 bits, in the packets that this end receives
     key: bytes  # with which this end encrypts
     max_block_bytes: int  # that its socket can buffer
+    max_packet_bytes: int = MIN_PACKET_BYTES  # the UDP payload that its path carries
 
 
 class _Block(msgspec.Struct, array_like=True, gc=False):
@@ -90,14 +95,16 @@ class Channel:
         self._local_cipher = NativeCipher(local.key, Operation.ENCRYPT_GCM)
         self._remote_cipher = NativeCipher(remote.key, Operation.DECRYPT_GCM)
         self._max_block_bytes = min(remote.max_block_bytes, MAX_BLOCK_BYTES - _MAX_REPORT_BYTES)
+        path_bytes = min(local.max_packet_bytes, remote.max_packet_bytes, MAX_PACKET_BYTES)
+        self._max_packet_bytes = max(path_bytes, MIN_PACKET_BYTES)
         self._queued_blocks: list[list[SectorMessage]] = []
         self._free_bytes = 0  # in the last of them
         self._repeated_bursts: list[Burst] = []
         self._unacknowledged: dict[int, _SentBlock] = {}  # by sequence number, oldest first
         self._unacknowledged_bytes = self._queued_bytes = 0
         self._failed_sequence = 0  # the highest in use when the channel last timed out
-        self._probe_ns, self._probe_delay_ns = 0, _MIN_PROBE_DELAY_NS
-        self._is_reply_pending = False
+        self._probe_ns, self._probe_delay_ns = 0, MIN_PROBE_DELAY_NS
+        self._is_reply_pending = self._has_urgent_message = False
         # By sequence number, the content size and the assembly of each incomplete block.
         self._assemblies: dict[int, tuple[int, bytearray]] = {}
         self._missing_sequences: set[int] = set()
@@ -107,8 +114,11 @@ class Channel:
         """Whether about a second of probes has had no answer."""
         return not self.is_confirmed and self.sent_sequence > _BLOCKED_PROBE_COUNT
 
-    def queue_message(self, sector: int, payload: bytes) -> bool:
-        """Add a message to the next take_bursts, or return False if it needs another path."""
+    def queue_message(self, sector: int, payload: bytes, is_periodic: bool = False) -> bool:
+        """Add a message to the next take_bursts, or return False if it needs another path.
+
+        The loss of a message that is_periodic may go unnoticed for longer.
+        """
         byte_count = len(payload) + _MESSAGE_OVERHEAD_BYTES
         if (
             not self.is_confirmed
@@ -122,16 +132,22 @@ class Channel:
         self._queued_blocks[-1].append((sector, payload))
         self._free_bytes -= byte_count
         self._queued_bytes += byte_count
+        self._has_urgent_message |= not is_periodic
         self.deadline_ns = 0
         return True
 
-    def take_bursts(self, now_ns: int, has_loss: bool, is_protected: bool) -> list[Burst]:
+    def take_bursts(
+        self, now_ns: int, has_loss: bool, is_protected: bool, probe_delay_ns: int
+    ) -> list[Burst]:
         """Return the retransmissions, the queued messages, and a reply or a probe that is due."""
         bursts, self._repeated_bursts = self._repeated_bursts, []
         is_overdue = self._expire_blocks(now_ns)
-        if bursts or self._queued_blocks:
-            self._probe_delay_ns = _MIN_PROBE_DELAY_NS if is_protected else _MAX_PROBE_DELAY_NS
+        if bursts or self._has_urgent_message or (is_protected and self._queued_blocks):
+            self._probe_delay_ns = probe_delay_ns
             self._probe_ns = now_ns + self._probe_delay_ns
+        elif self._queued_blocks:
+            self._probe_ns = min(self._probe_ns, now_ns + _PERIODIC_PROBE_DELAY_NS)
+        self._has_urgent_message = False
         for messages in self._queued_blocks:
             burst = self._seal_block(messages, is_overdue, has_loss, is_protected)
             self._unacknowledged[self.sent_sequence] = _SentBlock(now_ns, burst, self.sent_sequence)
@@ -140,7 +156,7 @@ class Channel:
         self._queued_blocks.clear()
         self._free_bytes = self._queued_bytes = 0
         if is_probe_due := now_ns >= self._probe_ns:
-            self._probe_delay_ns = min(2 * self._probe_delay_ns, _MAX_PROBE_DELAY_NS)
+            self._probe_delay_ns = min(2 * self._probe_delay_ns, MAX_PROBE_DELAY_NS)
             self._probe_ns = now_ns + self._probe_delay_ns
         if is_probe_due or self._is_reply_pending:
             bursts.append(self._seal_block([], is_probe_due, has_loss, is_protected=False))
@@ -154,13 +170,13 @@ class Channel:
 
         Returns their end and, exactly once, the messages of the block if they complete it.
         """
-        known = self._assemblies.pop(sequence, None)
-        assembly = (
-            known[1] if known and known[0] == content_bytes else create_assembly(content_bytes)
-        )
-        end, result = add_packets(
-            self._remote_cipher.handle, assembly, content_bytes, buffer, start
-        )
+        known, max_bytes = self._assemblies.pop(sequence, None), self._max_packet_bytes
+        if known and known[0] == content_bytes:
+            assembly = known[1]
+        else:
+            assembly = create_assembly(content_bytes, max_bytes)
+        cipher = self._remote_cipher.handle
+        end, result = add_packets(cipher, assembly, content_bytes, max_bytes, buffer, start)
         is_new = sequence > self.received_sequence or sequence in self._missing_sequences
         if result == FORGED or not is_new:
             return end, []
@@ -190,9 +206,9 @@ class Channel:
             missing[number] = bytes([index for index, flag in enumerate(flags) if flag])
         oldest = next(iter(self._unacknowledged), sequence)
         block = _Block(messages, oldest, self.received_sequence, missing, needs_reply, has_loss)
-        content = _encode_block(block)
+        cipher, content = self._local_cipher.handle, _encode_block(block)
         return seal_block(
-            self._local_cipher.handle, self._remote_id, sequence, content, is_protected
+            cipher, self._remote_id, sequence, content, is_protected, self._max_packet_bytes
         )
 
     def _expire_blocks(self, now_ns: int) -> bool:

@@ -3,12 +3,21 @@
 from collections.abc import Hashable
 from typing import Final, Generic, TypeVar
 
-from polefuse.constants import SECOND_NS
+from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.replication.limits import NEVER_NS
 from polefuse.server.transport.blocks import BLOCK_HEADER, MAX_BLOCK_BYTES
-from polefuse.server.transport.channel import Burst, Channel, ChannelOffer, SectorMessage
+from polefuse.server.transport.channel import (
+    MAX_PROBE_DELAY_NS,
+    MIN_PROBE_DELAY_NS,
+    Burst,
+    Channel,
+    ChannelOffer,
+    SectorMessage,
+)
 
 _LOSS_MEMORY_NS: Final = 60 * SECOND_NS
+# A busy peer fuses a frame or two before it answers, so earlier probes would only add to its load.
+_BUSY_PROBE_DELAY_NS: Final = 32 * MILLISECOND_NS
 _HEADER_BYTES: Final = BLOCK_HEADER.size
 
 Peer = TypeVar("Peer", bound=Hashable)
@@ -19,11 +28,12 @@ class Endpoint(Generic[Peer]):
 
     More parity and early probes cost wake-ups. A channel is thus protected only after a recent
     loss at either end, or while is_peer_missing, when every quorum needs the remaining links.
+    While the worker is_busy, only a loss makes its probes early.
     """
 
     def __init__(self) -> None:
         self.channels: dict[Peer, Channel] = {}
-        self.is_peer_missing = False
+        self.is_peer_missing = self.is_busy = False
         self.deadline_ns = NEVER_NS
         self.loss_count = 0
         self._peers: dict[int, Peer] = {}  # by local channel ID
@@ -41,10 +51,12 @@ class Endpoint(Generic[Peer]):
         if channel := self.channels.pop(peer, None):
             del self._peers[channel.local_id]
 
-    def queue_message(self, peer: Peer, sector: int, payload: bytes) -> bool:
+    def queue_message(
+        self, peer: Peer, sector: int, payload: bytes, is_periodic: bool = False
+    ) -> bool:
         """Add a message to the next take_bursts, or return False if it needs another path."""
         channel, self._has_changes = self.channels.get(peer), True
-        return channel is not None and channel.queue_message(sector, payload)
+        return channel is not None and channel.queue_message(sector, payload, is_periodic)
 
     def take_bursts(self, now_ns: int) -> list[tuple[Peer, Burst]]:
         """Return the packets that are due, and set deadline_ns."""
@@ -54,8 +66,13 @@ class Endpoint(Generic[Peer]):
         for peer, channel in self.channels.items():
             if channel.deadline_ns <= now_ns:
                 has_loss = now_ns < self._loss_expiry_ns
-                is_protected = has_loss or channel.peer_has_loss or self.is_peer_missing
-                for burst in channel.take_bursts(now_ns, has_loss, is_protected):
+                is_protected, delay_ns = True, MIN_PROBE_DELAY_NS
+                if not (has_loss or channel.peer_has_loss):
+                    if not self.is_peer_missing:
+                        is_protected, delay_ns = False, MAX_PROBE_DELAY_NS
+                    elif self.is_busy:
+                        delay_ns = _BUSY_PROBE_DELAY_NS
+                for burst in channel.take_bursts(now_ns, has_loss, is_protected, delay_ns):
                     bursts.append((peer, burst))
             if channel.deadline_ns < deadline_ns:
                 deadline_ns = channel.deadline_ns

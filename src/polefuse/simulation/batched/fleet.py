@@ -84,6 +84,8 @@ class _HelloAgent(PoleAgent):
     def receive_datagram(self, now: ClockReading, datagram: bytes) -> int | None:
         self._load_state()
         node = super().receive_datagram(now, datagram)
+        if not self._state["is_clock_verified"]:
+            self._state["verified_ns"] = now[0]
         self._state["is_clock_verified"] = self.clock.is_verified
         self._state["long_tag_end_frame"] = self._long_tag_end_frame
         return node

@@ -21,6 +21,7 @@ from polefuse.pole.tracks import NO_ROW
 from polefuse.pole.views import ViewMonitor
 from polefuse.simulation.batched.code_cache import allocate_code_cache
 from polefuse.simulation.batched.uploads import VIEW_STATE, Views
+from polefuse.simulation.real.view_ring import ViewRing
 from polefuse.simulation.recording.expectations import tabulate_truth
 from polefuse.simulation.replay.world import World
 from polefuse.simulation.scenario import BusHerd, Scenario
@@ -28,6 +29,8 @@ from polefuse.simulation.sector_context import SectorContext
 
 # A world costs as much as the rest of three sectors.
 _MAX_SECTORS_PER_WORLD: Final = 32
+# Tracking their views takes a third of a core.
+_MAX_POLES_PER_TRACKER: Final = 150
 _SLOT_COUNT: Final = 40
 # The other slots hold past frames, for poles that lag.
 _LEAD_FRAME_COUNT: Final = 20
@@ -55,15 +58,22 @@ def group_sectors(scenario: Scenario, sectors: Sequence[int]) -> list[list[int]]
     ]
 
 
+def divide_poles(pole_count: int) -> list[range]:
+    """Return the pole rows of each process that tracks the views of a world."""
+    count = math.ceil(pole_count / _MAX_POLES_PER_TRACKER)
+    bounds = (pole_count * index // count for index in range(count + 1))
+    return [*itertools.starmap(range, itertools.pairwise(bounds))]
+
+
 def _allocate_shared(dtype: DTypeLike, *shape: int) -> NDArray[Any]:
     memory = mmap.mmap(-1, math.prod(shape) * np.dtype(dtype).itemsize)
     return np.frombuffer(memory, dtype).reshape(shape)
 
 
 class TrackedViewRing:
-    """A ring buffer of frames for one writer and any readers, all forked after its creation.
+    """A ring buffer of frames whose writers and readers are all forked after its creation.
 
-    The writer follows the clock and never waits for a reader.
+    Each pole has one writer, which follows the clock and never waits for a reader.
     """
 
     def __init__(self, pole_count: int, token_width: int) -> None:
@@ -80,29 +90,29 @@ class TrackedViewRing:
         )
         # The last slot has the empty roads before the warm-up.
         states["has_image"][-1], tokens["source_row"][-1] = True, NO_ROW
-        self._written_count = _allocate_shared(np.int64, 1)
+        self._written_counts = _allocate_shared(np.int64, pole_count)
 
     def write_frame(
-        self, monitors: Sequence[ViewMonitor], outputs: Sequence[EncoderOutput]
+        self, monitors: Mapping[int, ViewMonitor], outputs: Sequence[EncoderOutput]
     ) -> None:
         """Append the views that monitors make of outputs. Both are by pole row."""
-        step = int(self._written_count[0])
+        step = int(self._written_counts[min(monitors)])
         states, token_bits, tokens, sources, _ = self._slots[step % _SLOT_COUNT]
         # NumPy would copy structured rows field by field.
         token_bytes, source_bytes = tokens.view(np.uint8), sources.view(np.uint8)
-        for row, (monitor, output) in enumerate(zip(monitors, outputs, strict=True)):
-            monitor.add_output(output, step * FRAME_PERIOD_NS)
+        for row, monitor in monitors.items():
+            monitor.add_output(outputs[row], step * FRAME_PERIOD_NS)
             view_code, view = take_view(monitor.newest, step * FRAME_PERIOD_NS)
             states[row] = view_code, view is not None
             if view is not None:
                 token_bits[row] = view.token_bits
                 token_bytes[row] = view.tokens.view(np.uint8)
                 source_bytes[row] = view.sources.view(np.uint8)
-        self._written_count[0] = step + 1
+        self._written_counts[list(monitors)] = step + 1
 
     def read_views(self, step: int) -> Views:
         """Return the views of step, which counts from the warm-up, once they have been written."""
-        while step >= self._written_count[0]:
+        while step >= self._written_counts.min():
             time.sleep(_POLL_INTERVAL_S)
         return self._slots[step % _SLOT_COUNT if step >= 0 else -1]
 
@@ -120,23 +130,36 @@ def _record_truth(
             records[context.sector.id].append_rows(name, {**columns, "intersection": intersections})
 
 
+def _list_batches(context: SectorContext) -> range:
+    """Return the first frame of each batch of the run."""
+    return range(context.warm_up_frame, context.end_ns // FRAME_PERIOD_NS + 2, _BATCH_FRAME_COUNT)
+
+
+def track_views(
+    context: SectorContext, rows: range, source: ViewRing, ring: TrackedViewRing
+) -> None:
+    """Write the views of the poles in rows from source to ring, for every frame of the run."""
+    monitors = {row: ViewMonitor(context.bundle) for row in rows}
+    for _ in range(len(_list_batches(context)) * _BATCH_FRAME_COUNT):
+        ring.write_frame(monitors, source.read_views())
+
+
 def run_shared_world(
     contexts: Sequence[SectorContext],
     world: World,
-    ring: TrackedViewRing,
+    rings: Sequence[ViewRing],
     records: Mapping[int, RecordBuffer],
 ) -> None:
-    """Write every frame of the run to ring, and record its ground truth for each of contexts."""
+    """Write every frame of the run to each of rings, and record its ground truth for contexts."""
     context = contexts[0]
-    monitors = [ViewMonitor(context.bundle) for _ in range(context.layout.pole_count)]
-    end_frame = context.end_ns // FRAME_PERIOD_NS + 2
-    for first_frame in range(context.warm_up_frame, end_frame, _BATCH_FRAME_COUNT):
+    for first_frame in _list_batches(context):
         due_ns = (first_frame + _BATCH_FRAME_COUNT - _LEAD_FRAME_COUNT) * FRAME_PERIOD_NS
         time.sleep(max(due_ns - context.read_time_ns(), 0) / SECOND_NS)
         truth = []
         for frame in range(first_frame, first_frame + _BATCH_FRAME_COUNT):
             world_frame = world.advance_frame()
-            ring.write_frame(monitors, world_frame.list_views())
+            for ring in rings:
+                ring.write_frame(world_frame)
             if frame in context.recorded_frames:
                 truth.append(tabulate_truth(world_frame, frame))
         _record_truth(contexts, truth, records)

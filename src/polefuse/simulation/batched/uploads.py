@@ -22,6 +22,7 @@ from polefuse.native.uploads import allocate_buffers, encrypt_upload, write_cont
 from polefuse.planner.hints import HINT_HEADER_BYTES, skips_frame
 from polefuse.planner.networks import Weights
 from polefuse.planner.value import Record, Records
+from polefuse.pole.agent import ENCODER_TIMEOUT_NS
 from polefuse.pole.selection import OMISSION_FRAMES, select_view_tokens
 from polefuse.simulation.batched.code_cache import CodeCache, encode_cached_tokens
 from polefuse.simulation.radio.datagrams import DATAGRAM
@@ -49,6 +50,7 @@ POLE_STATE: Final = np.dtype(
         ("long_tag_end_frame", "i8"),
         ("hello_frame", "i8"),  # of its newest hello
         ("is_clock_verified", "?"),
+        ("verified_ns", "i8"),  # since when
         # For the agent.
         ("needs_hello", "?"),
         ("newest_granted_frame", "i8"),
@@ -189,15 +191,19 @@ def build_uploads(
     """Spend the grants of frame and bundle_tag that are due before end_ns."""
     slot, rows, row_count = frame % FRAME_WINDOW, np.empty(len(poles), np.int64), 0
     capacity, byte_capacity = 0, MAX_DATAGRAM_WIRE_BYTES
+    timeout_ns = capture_ns + ENCODER_TIMEOUT_NS
     for row, state in enumerate(states[slot]):
         grant, pole = grants[slot, row], poles[row]
+        verified_ns = pole["verified_ns"] if pole["is_clock_verified"] else SPENT_NS
+        # An agent assigns no view to a frame before its clock is verified, so the grant times out.
+        if verified_ns > capture_ns and state["frame"] == frame and state["due_ns"] < timeout_ns:
+            state["arrival_ns"] = state["due_ns"] = timeout_ns
         if state["due_ns"] >= end_ns or (
             state["frame"] == frame and grant["bundle_tags"] != bundle_tag
         ):
             continue
-        is_usable = state["frame"] == frame and state["due_ns"] < capture_ns + LATEST_CLOSE_NS
-        state["due_ns"] = SPENT_NS
-        if not (is_usable and pole["is_clock_verified"]):
+        due_ns, state["due_ns"] = state["due_ns"], SPENT_NS
+        if state["frame"] != frame or not verified_ns <= due_ns < capture_ns + LATEST_CLOSE_NS:
             continue
         if skips_frame(grant["hints"][: grant["hint_lengths"]], frame):
             continue

@@ -1,10 +1,9 @@
 """SUMO, the simulated controllers and their adapters, with results from a cluster or the truth."""
 
 import contextlib
-import functools
 import math
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -19,25 +18,21 @@ from polefuse.constants import (
     MILLISECOND_NS,
     SECOND_NS,
 )
-from polefuse.evaluation.records import RecordBuffer
 from polefuse.maps.documents import MapContext
+from polefuse.maps.published_area import outline_approaches
 from polefuse.replication.interface import Decision
 from polefuse.results.rendering import render_results
 from polefuse.results.schema import DetectedObject, Result, parse_result
+from polefuse.simulation.corridor.cluster import CorridorCluster
 from polefuse.simulation.corridor.fixed_plan import FixedPlan
-from polefuse.simulation.corridor.network import BLOCK_LENGTH_M, Corridor, build_signal_map
+from polefuse.simulation.corridor.network import Corridor, build_signal_map
 from polefuse.simulation.corridor.traffic import Delays, SignalState, SumoTraffic
 from polefuse.simulation.faults import FaultSchedule
-from polefuse.simulation.preparation import load_inputs
 from polefuse.simulation.scenario import Scenario
-from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.scheduler import Scheduler
 from polefuse.simulation.signals.controller import SimulatedController
 from polefuse.simulation.signals.timing import TimingPlan
-from polefuse.simulation.virtual.contexts import build_virtual_contexts
-from polefuse.simulation.virtual.sector_simulation import SectorSimulation
-from polefuse.simulation.world.objects import RecordArray, concatenate_records
-from polefuse.simulation.world.sector_world import SectorWorld
+from polefuse.simulation.world.objects import RecordArray
 
 # A zone of 18 m already holds the call between vehicles, so the passage time is short.
 _PASSAGE_S: Final = 0.5
@@ -123,7 +118,10 @@ class _SignalLoop:
         geometry = build_signal_map(self._corridor, range_m)
         priority = PrioritySettings() if has_priority else None
         for key in range(self._corridor.signal_count):
-            settings = ControllerSettings(key, _ADDRESS, _COMMUNITY, priority=priority)
+            # The sensors face every zone but declare no fields, and a run starts without coverage.
+            settings = ControllerSettings(
+                key, _ADDRESS, _COMMUNITY, no_activity_s=300, priority=priority
+            )
             session = ControllerSession(settings, SessionOptions(), 0, scheduler.now_ns / SECOND_NS)
             session.set_map(geometry, MapContext(key, "", 0, 0, range_m, 1, ""))
             timing = TimingPlan(
@@ -170,72 +168,22 @@ def run_ideal_detectors(corridor: Corridor, seed: int, control: Control) -> Loop
         return loop.finish_run()
 
 
-class _GridTraffic:
-    """A TrafficSource that moves each signal's vehicles to its simulated poles."""
-
-    def __init__(self, loop: _SignalLoop, centres_m: RecordArray) -> None:
-        self._loop, self._centres_m = loop, centres_m
-
-    def advance_step(self) -> RecordArray:
-        arrays = self._loop.advance_traffic()
-        for objects, (x_m, y_m) in zip(arrays, self._centres_m, strict=True):
-            objects["x_m"] += x_m
-            objects["y_m"] += y_m
-        objects = concatenate_records(arrays)
-        return objects.take(np.argsort(objects["id"]))
-
-
-class _OnlySector(SectorSimulation):
-    """A FaultTarget."""
-
-    def rank_replicas(self, sector: int = 0) -> list[int]:
-        return super().rank_replicas()
-
-
-def build_scenario(corridor: Corridor, seed: int, profile: str, has_failure: bool) -> Scenario:
-    """With has_failure, the primary is dead for the second quarter of the run."""
-    quarter_s = corridor.duration_s / 4
-    failure = {"kind": "kill_node", "node": "primary:0", "at_s": quarter_s, "duration_s": quarter_s}
-    site = {"intersections": corridor.signal_count, "block_length_m": BLOCK_LENGTH_M}
-    return parse_scenario(
-        {
-            "seed": seed,
-            "duration_s": corridor.duration_s,
-            "site": site,
-            "sensors": {"profile": profile},
-            "events": [failure] * has_failure,
-        }
-    )
-
-
-def _forward_decisions(add_result: Callable[[Result], None]) -> Callable[[Decision], None]:
-    """Return a function that passes on each frame once and in order, as the client does."""
-    newest_frame = 0
-
-    def receive_decision(decision: Decision) -> None:
-        nonlocal newest_frame
-        if decision.frame > newest_frame:
-            newest_frame = decision.frame
-            for text in render_results(decision.outcome, decision.frame).values():
-                add_result(parse_result(text))
-
-    return receive_decision
-
-
 def run_cluster(corridor: Corridor, scenario: Scenario, control: Control) -> LoopOutcome:
     """Give the adapters the results of three nodes, which get the poles' uploads by radio."""
-    (context,) = build_virtual_contexts(scenario, load_inputs(scenario))
+    polygons = [item.polygon for item in build_signal_map(corridor).approaches]
     with contextlib.closing(SumoTraffic(corridor, scenario.seed)) as traffic:
         loop = _SignalLoop(corridor, traffic)
-        source = functools.partial(_GridTraffic, loop)
-        simulation = _OnlySector(
-            context, SectorWorld(scenario, 0, create_traffic=source), RecordBuffer()
-        )
-        simulation.report_decision = _forward_decisions(loop.add_result)
-        loop.start_cabinets(simulation.scheduler, control, context.start_ns / SECOND_NS)
-        faults = FaultSchedule(scenario, simulation)
+
+        def receive_decision(decision: Decision) -> None:
+            for text in render_results(decision.outcome, decision.frame).values():
+                loop.add_result(parse_result(text))
+
+        rings = outline_approaches(polygons)
+        cluster = CorridorCluster(scenario, rings, loop.advance_traffic, receive_decision)
+        start_ns, faults = cluster.context.start_ns, FaultSchedule(scenario, cluster.shard)
+        loop.start_cabinets(cluster.scheduler, control, start_ns / SECOND_NS)
         for offset_ns in faults.list_offsets_ns():
-            simulation.run_until(context.start_ns + offset_ns)
+            cluster.run_until(start_ns + offset_ns)
             faults.apply_next_step()
-        simulation.run_until(context.start_ns + corridor.duration_s * SECOND_NS)
+        cluster.run_until(start_ns + corridor.duration_s * SECOND_NS)
         return loop.finish_run()

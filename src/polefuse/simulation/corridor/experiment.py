@@ -5,18 +5,24 @@ import multiprocessing
 import os
 import signal
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from typing import Final, NamedTuple, TypeVar
 
+from polefuse.config.site import DEFAULT_RANGE_M, MAX_RANGE_M
 from polefuse.constants import FRAME_PERIOD_S
-from polefuse.maps.documents import DEFAULT_RANGE_M
 from polefuse.simulation.corridor.closed_loop import (
     Control,
     LoopOutcome,
-    build_scenario,
     run_cluster,
     run_ideal_detectors,
 )
-from polefuse.simulation.corridor.fixed_plan import FixedPlan, list_candidate_plans, run_fixed_plan
+from polefuse.simulation.corridor.cluster import build_scenario
+from polefuse.simulation.corridor.fixed_plan import (
+    FixedPlan,
+    list_candidate_plans,
+    run_fixed_plan,
+    run_without_signals,
+)
 from polefuse.simulation.corridor.network import Corridor, write_network, write_routes
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
@@ -24,7 +30,7 @@ from polefuse.simulation.progress import ProgressDisplay
 Value = TypeVar("Value")
 
 _TUNING_SEED: Final = 0
-_LONG_RANGE_M: Final = 140.0
+_MAX_TUNING_S: Final = 780  # so that a longer run keeps the plan of the default one
 
 
 class Variant(NamedTuple):
@@ -42,24 +48,22 @@ VARIANTS: Final = (
     Variant("Ideal detectors", "ideal"),
     Variant("polefuse", "polefuse"),
     Variant("polefuse, node failure", "polefuse", has_failure=True),
-    Variant("polefuse with priority", "polefuse", has_priority=True),
-    Variant("polefuse with priority, node failure", "polefuse", True, True),
-    Variant("Ideal detectors with priority", "ideal", has_priority=True),
-    Variant(
-        f"Ideal detectors with priority from {_LONG_RANGE_M:g} m",
-        "ideal",
-        True,
-        False,
-        _LONG_RANGE_M,
-    ),
+    Variant("polefuse with priority", "polefuse", True, False, MAX_RANGE_M),
+    Variant("polefuse with priority, node failure", "polefuse", True, True, MAX_RANGE_M),
+    Variant("Ideal detectors with priority", "ideal", True, False, MAX_RANGE_M),
+    Variant(f"Ideal detectors with priority from {DEFAULT_RANGE_M:g} m", "ideal", True),
 )
 
 
 class Experiment(NamedTuple):
-    """outcomes has one entry per seed for each variant's name."""
+    """outcomes has one entry per seed for each variant's name.
+
+    free_delays_s has the buses' mean delay for each seed if the main street is always green.
+    """
 
     plan: FixedPlan
     outcomes: dict[str, list[LoopOutcome]]
+    free_delays_s: list[float]
 
 
 def _run_variant(
@@ -71,7 +75,9 @@ def _run_variant(
     if variant.source == "ideal":
         return run_ideal_detectors(corridor, seed, control)
     return run_cluster(
-        corridor, build_scenario(corridor, seed, profile, variant.has_failure), control
+        corridor,
+        build_scenario(corridor, seed, profile, variant.range_m, variant.has_failure),
+        control,
     )
 
 
@@ -98,16 +104,22 @@ def run_experiment(
     corridor: Corridor, seeds: Sequence[int], profile: str, progress: ProgressDisplay
 ) -> Experiment:
     """Tune the fixed plan on another seed's demand, and then run every variant on seeds."""
-    prepare_scenario(build_scenario(corridor, _TUNING_SEED, profile, False), progress)
+    prepare_scenario(
+        build_scenario(corridor, _TUNING_SEED, profile, DEFAULT_RANGE_M, False), progress
+    )
     write_network(corridor)
-    for seed in (_TUNING_SEED, *seeds):
+    tuning = replace(corridor, duration_s=min(corridor.duration_s, _MAX_TUNING_S))
+    write_routes(tuning, _TUNING_SEED)
+    for seed in seeds:
         write_routes(corridor, seed)
     plans = list_candidate_plans()
-    trials = [functools.partial(run_fixed_plan, corridor, _TUNING_SEED, plan) for plan in plans]
+    trials = [functools.partial(run_fixed_plan, tuning, _TUNING_SEED, plan) for plan in plans]
     delays_s = [item.other_s for item in _run_jobs(trials, "Tuning the fixed plan", progress)]
     plan = plans[delays_s.index(min(delays_s))]
     run_variant = functools.partial(_run_variant, corridor, profile, plan)
     jobs = [functools.partial(run_variant, variant, seed) for seed in seeds for variant in VARIANTS]
     outcomes = _run_jobs(jobs, "Simulating", progress)
     by_name = {item.name: outcomes[index :: len(VARIANTS)] for index, item in enumerate(VARIANTS)}
-    return Experiment(plan, by_name)
+    trials = [functools.partial(run_without_signals, corridor, seed) for seed in seeds]
+    free_delays = _run_jobs(trials, "Simulating without signals", progress)
+    return Experiment(plan, by_name, [item.bus_s for item in free_delays])

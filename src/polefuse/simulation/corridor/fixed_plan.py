@@ -6,7 +6,8 @@ from typing import Final, NamedTuple
 
 from polefuse.simulation.corridor.network import BLOCK_LENGTH_M, MAIN_SPEED_M_S, Corridor
 from polefuse.simulation.corridor.traffic import Delays, SignalState, SumoTraffic
-from polefuse.simulation.signals.timing import Coordination, TimingPlan
+from polefuse.simulation.signals.coordinator import Coordination
+from polefuse.simulation.signals.timing import TimingPlan
 
 _CYCLES_S: Final = (40, 46, 52, 60, 75)
 _MAIN_SHARES: Final = (0.48, 0.54, 0.6)
@@ -60,4 +61,12 @@ def run_fixed_plan(
             signals = range(corridor.signal_count)
             traffic.set_signals([plan.get_state(index, step * step_s) for index in signals])
             traffic.advance_to((step + 1) * step_s)
+        return traffic.finish_run()
+
+
+def run_without_signals(corridor: Corridor, seed: int) -> Delays:
+    """Keep the main street green, so that the buses lose time only to its other vehicles."""
+    with contextlib.closing(SumoTraffic(corridor, seed, _STEP_S)) as traffic:
+        traffic.set_signals([SignalState(TimingPlan().stages[0], ())] * corridor.signal_count)
+        traffic.advance_to(float(corridor.duration_s))
         return traffic.finish_run()

@@ -14,7 +14,8 @@ import sumo
 import sumolib
 
 from polefuse.config.geography import LocalProjection
-from polefuse.maps.documents import DEFAULT_RANGE_M, Feature, Geometry
+from polefuse.config.site import DEFAULT_RANGE_M
+from polefuse.maps.documents import Feature, Geometry
 from polefuse.maps.geometry import IntersectionMap, build_intersection_map
 
 BLOCK_LENGTH_M: Final = 300.0
@@ -27,7 +28,7 @@ _RIGHT_TURN_SHARE: Final = 0.08
 _TRUCK_SHARE: Final = 0.04
 _BUS_HEADWAY_S: Final = 60.0
 _ZONE_LENGTH_M: Final = 18.0
-_APPROACH_LENGTH_M: Final = 140.0
+_APPROACH_LENGTH_M: Final = 190.0
 # No vehicle departs in this last part of a run, so that all can arrive.
 DRAIN_S: Final = 180
 # By the direction of travel in quarter turns from east.

@@ -2,33 +2,39 @@
 
 import html
 import statistics
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Final
 
 import msgspec
 from matplotlib.figure import Figure
 
-from polefuse.simulation.corridor.closed_loop import LoopOutcome
 from polefuse.simulation.corridor.experiment import Experiment
 
 OUTPUT_NAMES: Final = ("report.json", "report.html", "delays.png")
 _BASELINE_NAME: Final = "Ideal detectors"
-_DELAY_TITLES: Final = {"other_s": "Other vehicles", "bus_s": "Buses"}
+_DELAY_TITLES: Final = {
+    "other_s": "Other vehicles",
+    "bus_s": "Buses",
+    "bus_signal_s": "Buses, at signals",
+}
 
 
-def _list_delays_s(outcomes: Sequence[LoopOutcome], field: str) -> list[float]:
-    return [getattr(outcome.delays, field) for outcome in outcomes]
+def _list_delays_s(experiment: Experiment, name: str, field: str) -> list[float]:
+    delays = [outcome.delays for outcome in experiment.outcomes[name]]
+    if field == "bus_signal_s":
+        pairs = zip(delays, experiment.free_delays_s, strict=True)
+        return [item.bus_s - free_s for item, free_s in pairs]
+    return [getattr(item, field) for item in delays]
 
 
 def _build_table(experiment: Experiment) -> list[list[str]]:
     """Each change is against ideal detectors, with its range over the seeds."""
     rows = [["Control", *(text for title in _DELAY_TITLES.values() for text in (title, "Change"))]]
-    for name, outcomes in experiment.outcomes.items():
+    for name in experiment.outcomes:
         rows.append([name])
         for field in _DELAY_TITLES:
-            delays_s = _list_delays_s(outcomes, field)
-            base_s = _list_delays_s(experiment.outcomes[_BASELINE_NAME], field)
+            delays_s = _list_delays_s(experiment, name, field)
+            base_s = _list_delays_s(experiment, _BASELINE_NAME, field)
             changes = [own / base - 1 for own, base in zip(delays_s, base_s, strict=True)]
             mean_change = sum(delays_s) / sum(base_s) - 1
             change = f"{mean_change:+.1%} ({min(changes):+.0%} to {max(changes):+.0%})"
@@ -47,6 +53,8 @@ def _describe_experiment(experiment: Experiment) -> str:
         f"{sum(item.other_count for item in delays)} other vehicles, in {len(delays)} seed(s). "
         "Changes are against ideal detectors, with their range over the seeds. The cycle is "
         f"{plan.cycle_s:g} s. {unfinished_count} trip(s) did not finish."
+        " The delay at signals excludes the "
+        f"{statistics.fmean(experiment.free_delays_s):.1f} s that buses lose if all are green."
         " The controller is simulated."
     )
 
@@ -60,11 +68,11 @@ def format_report(experiment: Experiment) -> str:
 
 
 def _plot_delays(experiment: Experiment, path: Path) -> None:
-    figure = Figure((11, 4), layout="constrained")
+    figure = Figure((13, 4), layout="constrained")
     panels = figure.subplots(1, len(_DELAY_TITLES), sharey=True)
     for axes, (field, title) in zip(panels, _DELAY_TITLES.items(), strict=True):
-        for name, outcomes in reversed(experiment.outcomes.items()):
-            delays_s = _list_delays_s(outcomes, field)
+        for name in reversed(experiment.outcomes):
+            delays_s = _list_delays_s(experiment, name, field)
             color = "tab:blue" if name.startswith("polefuse") else "silver"
             axes.barh(name, statistics.fmean(delays_s), color=color)
             axes.plot(delays_s, [name] * len(delays_s), "k.")
@@ -79,7 +87,8 @@ def write_report(experiment: Experiment, output_directory: Path) -> None:
         name: [outcome.delays._asdict() | {"counts": outcome.counts} for outcome in outcomes]
         for name, outcomes in experiment.outcomes.items()
     }
-    content = msgspec.json.encode({"plan": experiment.plan._asdict(), "runs": runs})
+    plan, free_delays_s = experiment.plan._asdict(), experiment.free_delays_s
+    content = msgspec.json.encode({"plan": plan, "runs": runs, "free_bus_s": free_delays_s})
     json_path.write_bytes(msgspec.json.format(content))
     _plot_delays(experiment, plot_path)
     rows = ("".join(f"<td>{html.escape(cell)}" for cell in row) for row in _build_table(experiment))

@@ -24,8 +24,7 @@ from polefuse.simulation.world.objects import (
     RecordArray,
 )
 
-# Beyond the range of the poles, and within half a block.
-_OBSERVED_RADIUS_M: Final = 145.0
+OBSERVED_RADIUS_M: Final = 230.0  # beyond the range of an advance radar
 _VARIABLES: Final = (constants.VAR_POSITION, constants.VAR_ANGLE, constants.VAR_SPEED)
 # The vehicles that depart earlier meet empty roads, and are not counted.
 _WARM_UP_S: Final = 60.0
@@ -97,7 +96,7 @@ class SumoTraffic:
         for index in range(len(self._states)):
             if not self._is_subscribed:
                 domain = constants.CMD_GET_VEHICLE_VARIABLE
-                junctions.subscribeContext(f"m{index}", domain, _OBSERVED_RADIUS_M, _VARIABLES)
+                junctions.subscribeContext(f"m{index}", domain, OBSERVED_RADIUS_M, _VARIABLES)
             vehicles = junctions.getContextSubscriptionResults(f"m{index}")
             rows = [
                 self._convert_vehicle(key, index, *map(item.get, _VARIABLES))

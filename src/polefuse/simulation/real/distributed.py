@@ -11,7 +11,7 @@ from pathlib import Path
 from polefuse.admin.cluster_client import ClusterError
 from polefuse.admin.histories import HistoryOperator
 from polefuse.codec.bundle import ModelBundle
-from polefuse.config.site import Site
+from polefuse.config.site import Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.errors import InputError
@@ -61,25 +61,26 @@ def run_load(
     pole_keys = site_directory.load_pole_keys(list_pole_ids(scenario))
     worlds = create_worlds(scenario, sectors)
     progress.show_stage("Waiting for the nodes")
+    own_sectors = [sector for sector in site.radio_sectors if sector.id in sectors]
     _bootstrap_new_sectors(site_directory, site, sectors)
-    for sector in sectors:
-        _wait_for_replica(api, sector, site.get_replica_urls(site.sectors[sector]))
-    clock_offsets_ns = _measure_group_clocks(api, site, sectors)
+    for sector in own_sectors:
+        _wait_for_replica(api, sector.shard_id, site.get_replica_urls(sector))
+    clock_offsets_ns = _measure_group_clocks(api, site, own_sectors)
     largest_ms = max(clock_offsets_ns.values(), key=abs) / MILLISECOND_NS
     progress.print_message(f"Following the nodes' clocks, up to {largest_ms:+.0f} ms from this one")
-    earliest_s = compute_earliest_start_s(scenario, [site.sectors[sector] for sector in sectors])
+    earliest_s = compute_earliest_start_s(scenario, own_sectors)
     if start_s is not None and start_s < earliest_s:
         raise InputError(
             f"--start-time {start_s}: this machine needs {earliest_s - start_s} s more"
         )
     warm_up_frame = (start_s or earliest_s) * FRAMES_PER_SECOND
     history = plan_site_history(scenario, site)
-    all_contexts = build_contexts(scenario, history, bundle, pole_keys, warm_up_frame)
     contexts = [
         dataclasses.replace(
-            all_contexts[sector], clock_offset_ns=clock_offsets_ns[sector], is_remote=True
+            context, clock_offset_ns=clock_offsets_ns[context.sector.id], is_remote=True
         )
-        for sector in sectors
+        for context in build_contexts(scenario, history, bundle, pole_keys, warm_up_frame)
+        if context.sector.id in sectors
     ]
     with (
         contextlib.closing(Watchdog()) as watchdog,
@@ -106,7 +107,7 @@ def check_scenario(scenario: Scenario, site: Site) -> None:
         if index in node_faults or changes_site:
             raise InputError(f"events[{index}]: simulate cannot apply {event.kind} to remote nodes")
     expected_sectors = build_simulated_sectors(scenario)
-    if [(sector.intersections, sector.budget_bytes) for sector in site.sectors] != [
+    if [(sector.intersections, sector.budget_bytes) for sector in site.radio_sectors] != [
         (sector.intersections, sector.budget_bytes) for sector in expected_sectors
     ]:
         raise InputError("site: the site directory was created with other [site] keys")
@@ -116,7 +117,9 @@ def check_scenario(scenario: Scenario, site: Site) -> None:
 
 def _bootstrap_new_sectors(directory: SiteDirectory, site: Site, sectors: range) -> None:
     if new := [
-        site.sectors[item] for item in sectors if directory.get_bootstrap_path(item).exists()
+        item
+        for item in site.sectors
+        if item.id in sectors and directory.get_bootstrap_path(item.id).exists()
     ]:
         try:
             HistoryOperator(directory, site, new, _READY_TIMEOUT_S).bootstrap_sectors()
@@ -136,9 +139,9 @@ def _wait_for_replica(api: NodeApi, sector: int, urls: list[str]) -> None:
         time.sleep(_READY_POLL_INTERVAL_S)
 
 
-def _measure_group_clocks(api: NodeApi, site: Site, sectors: range) -> dict[int, int]:
+def _measure_group_clocks(api: NodeApi, site: Site, sectors: list[Sector]) -> dict[int, int]:
     """Return by sector the median clock of its replicas minus this machine's, in nanoseconds."""
-    groups = {sector: [item.node for item in site.sectors[sector].replicas] for sector in sectors}
+    groups = {sector.id: sector.node_ids for sector in sectors}
     urls = {node: site.get_node(node).get_api_url() for nodes in groups.values() for node in nodes}
     with ThreadPoolExecutor(len(urls)) as executor:
         measured = zip(urls, executor.map(api.measure_clock_offset_ns, urls.values()), strict=True)

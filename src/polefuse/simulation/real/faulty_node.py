@@ -19,6 +19,7 @@ from polefuse.constants import SECOND_NS
 from polefuse.server.runtime.compilation import warm_up_node
 from polefuse.server.runtime.environment import NodeEnvironment
 from polefuse.server.runtime.supervisor import run_node
+from polefuse.server.transport.blocks import MIN_PACKET_BYTES
 from polefuse.server.transport.channel import Burst
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
 from polefuse.simulation.real.fault_board import FaultBoard
@@ -27,6 +28,8 @@ from polefuse.storage.file_system import LocalFileSystem
 
 
 class FaultyEnvironment(NodeEnvironment):
+    max_packet_bytes = MIN_PACKET_BYTES  # With the large packets of loopback, fewer would be lost.
+
     def __init__(self, board: FaultBoard, node: int) -> None:
         self._get_faults = partial(board.get_faults, node)
         self._get_link = partial(board.get_link, node)

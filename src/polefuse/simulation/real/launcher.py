@@ -77,7 +77,7 @@ def run_real(
             history,
             bundle,
             pole_keys,
-            compute_earliest_start_s(scenario, history.complete.sectors) * FRAMES_PER_SECOND,
+            compute_earliest_start_s(scenario, history.complete.radio_sectors) * FRAMES_PER_SECOND,
             is_recorded=announce_site is None,
         )
         load = LoadGenerator(directory.path, api, cluster.fault_board, watchdog)
@@ -142,13 +142,14 @@ def _write_cluster_file(
     sectors = [
         {
             "index": sector.id,
+            "shard": sector.shard_id,
             "intersections": [intersection.id for intersection in sector.intersections],
             "replicas": [
                 {"node": replica.node, "url": url}
                 for replica, url in zip(sector.replicas, site.get_replica_urls(sector), strict=True)
             ],
         }
-        for sector in site.sectors
+        for sector in site.radio_sectors
     ]
     nodes = [{"index": node, "pid": process_ids[node]} for node in sorted(process_ids)]
     content: dict[str, object] = {"api_token": token, "nodes": nodes, "sectors": sectors}

@@ -17,8 +17,10 @@ from polefuse.native.calls import cache_result_types
 from polefuse.simulation.batched.host import run_batched_poles
 from polefuse.simulation.batched.shared_world import (
     TrackedViewRing,
+    divide_poles,
     group_sectors,
     run_shared_world,
+    track_views,
 )
 from polefuse.simulation.errors import InvalidRunError
 from polefuse.simulation.preparation import create_world
@@ -38,6 +40,8 @@ from polefuse.simulation.sector_context import SectorContext, compute_attach_ns
 _FORK_NS_PER_SECTOR = {"full": 150 * MILLISECOND_NS, "batched": 75 * MILLISECOND_NS}
 # More sectors share the cost of each wake-up, but wait longer for each other.
 _SECTORS_PER_BATCHED_PROCESS = 6
+# A quarter of a core, so that a machine of half the speed still has no queue.
+_POLES_PER_BATCHED_PROCESS = 300
 # The longest that a background thread keeps the interpreter from the thread with the deadlines.
 _THREAD_SWITCH_INTERVAL_S = 0.0005
 # These processes have buffers of seconds and minutes, so they yield to those with deadlines.
@@ -111,18 +115,32 @@ class LoadGenerator:
         rings: dict[int, TrackedViewRing] = {}
         for sectors in group_sectors(contexts[0].scenario, list(by_sector)):
             members = [by_sector[sector] for sector in sectors]
-            ring = TrackedViewRing(members[0].layout.pole_count, members[0].bundle.token_width)
-            rings |= dict.fromkeys(sectors, ring)
-            run = partial(run_shared_world, members, worlds[sectors[0]], ring)
-            self._start_component("world", members, run, _WORLD_NICENESS)
+            rings |= dict.fromkeys(sectors, self._start_shared_world(members, worlds[sectors[0]]))
         process_count = math.ceil(len(contexts) / _SECTORS_PER_BATCHED_PROCESS)
         for index in range(process_count):
-            # Consecutive sectors have evenly spread phases.
             start, end = (len(contexts) * item // process_count for item in (index, index + 1))
             members, queue = list(contexts[start:end]), RecorderQueue(end - start)
-            run = partial(run_batched_poles, members, rings, self._fault_board, queue)
-            self._start_component("poles", members, run)
+            pole_count = sum(context.layout.pole_count for context in members)
+            host_count = min(math.ceil(pole_count / _POLES_PER_BATCHED_PROCESS), len(members))
+            # The sectors of a shard are consecutive, and capture at the same instant.
+            for hosted in (members[offset::host_count] for offset in range(host_count)):
+                run = partial(run_batched_poles, hosted, rings, self._fault_board, queue)
+                self._start_component("poles", hosted, run)
             self._start_recording(members, queue)
+
+    def _start_shared_world(
+        self, contexts: Sequence[SectorContext], world: World
+    ) -> TrackedViewRing:
+        context, sector = contexts[0], contexts[0].sector.id
+        shape = context.layout.pole_count, context.bundle.token_width
+        ring, parts = TrackedViewRing(*shape), divide_poles(context.layout.pole_count)
+        sources = [ViewRing(*shape, sector) for _ in parts]
+        run = partial(run_shared_world, contexts, world, sources)
+        self._start_component("world", contexts, run, _WORLD_NICENESS)
+        for rows, source in zip(parts, sources, strict=True):
+            track = partial(track_views, context, rows, source, ring)
+            self.start_process(f"world-{sector}-{rows.start}", track, _WORLD_NICENESS)
+        return ring
 
     def _start_recording(self, contexts: Sequence[SectorContext], queue: RecorderQueue) -> None:
         if contexts[0].is_recorded:

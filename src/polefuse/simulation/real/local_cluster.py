@@ -157,14 +157,17 @@ class LocalCluster:
 
     def rank_replicas(self, sector: int) -> list[int]:
         site = SiteDirectory(self._directory.site_path).load_site() if self._is_changing else None
-        placed_sector = (site and find_sector(site, sector)) or self._site.sectors[sector]
+        placed_sector = (site and find_sector(site, sector)) or self._site.get_sector(sector)
         nodes = [replica.node for replica in placed_sector.replicas]
         for node, url in zip(nodes, self._site.get_replica_urls(placed_sector), strict=True):
             if self.fault_board.get_faults(node).is_isolated:
                 continue
             status = self._api.fetch_status(url)
             for item in status.sectors if status else ():
-                if item.id == sector and (owner := item.replication.owner_node) is not None:
+                if (
+                    item.id == placed_sector.shard_id
+                    and (owner := item.replication.owner_node) is not None
+                ):
                     return sorted(nodes, key=owner.__ne__)
         return sorted(nodes, key=lambda node: node not in self._processes)
 

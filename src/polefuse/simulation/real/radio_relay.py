@@ -68,7 +68,7 @@ class RadioRelay:
         self._addresses = np.zeros((0, SOCKET_ADDRESS_BYTES), np.uint8)  # by node ID
         self._nodes_by_address: dict[tuple[str, int], int] = {}
         for node in context.site.nodes:
-            self.add_node(node.id, node.host, node.get_pole_port(context.sector.id))
+            self.add_node(node.id, node.host, node.get_pole_port(context.shard.id))
         host = LOOPBACK_HOST if all(node.is_loopback for node in context.site.nodes) else ""
         self._nat_sockets = [_open_nat_socket(host) for _ in range(context.layout.pole_count)]
         self._descriptors = np.array([item.fileno() for item in self._nat_sockets], np.int64)

@@ -13,6 +13,7 @@ from polefuse.results.row_records import (
     RECORD_SIZE,
     ROW_STREAM_TYPE,
     parse_record_frame,
+    parse_record_intersection,
 )
 from polefuse.results.row_stream import iterate_outcomes
 from polefuse.simulation.recording.results import Delivery, DeliveryRecorder, compute_digest
@@ -34,6 +35,7 @@ class ResultFormat(NamedTuple):
     live_media_type: str
     split_messages: MessageSplitter
     parse_frame: Callable[[bytes], int]
+    parse_intersection: Callable[[bytes], int]
     record_deliveries: Callable[[DeliveryRecorder, Sequence[Delivery]], None]
     history_media_type: str
     iterate_history: Callable[[AsyncIterable[bytes]], AsyncIterator[FrameDigests]]
@@ -76,6 +78,10 @@ def _parse_event_frame(event: bytes) -> int:
     return int(event.partition(_DATA_PREFIX)[0].removeprefix(b"id:"))
 
 
+def _parse_event_intersection(event: bytes) -> int:
+    return _decode_key(event.partition(_DATA_PREFIX)[2]).intersection
+
+
 def _record_events(recorder: DeliveryRecorder, deliveries: Sequence[Delivery]) -> None:
     for event, received_ns in deliveries:
         recorder.record_delivery(event.partition(_DATA_PREFIX)[2], received_ns)
@@ -106,6 +112,7 @@ RESULT_FORMATS = {
         "text/event-stream",
         _split_events,
         _parse_event_frame,
+        _parse_event_intersection,
         _record_events,
         "application/x-ndjson",
         _iterate_line_digests,
@@ -114,6 +121,7 @@ RESULT_FORMATS = {
         ROW_STREAM_TYPE,
         _split_records,
         parse_record_frame,
+        parse_record_intersection,
         DeliveryRecorder.record_row_deliveries,
         OUTCOME_STREAM_TYPE,
         _iterate_outcome_digests,

@@ -14,7 +14,11 @@ import msgspec
 import uvloop
 
 from polefuse.client.connection import TRANSIENT_ERRORS
-from polefuse.client.replica_selection import SELECTION_INTERVAL_S, ReplicaSelector
+from polefuse.client.replica_selection import (
+    ROUTE_LIFETIME_RANGE_S,
+    SELECTION_INTERVAL_S,
+    ReplicaSelector,
+)
 from polefuse.config.topology import SectorRoute
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
@@ -26,7 +30,7 @@ from polefuse.simulation.real.rereads import RETRY_INTERVAL_S, Endpoint, Rereade
 from polefuse.simulation.real.result_formats import RESULT_FORMATS
 from polefuse.simulation.recording.lag import LagRecorder
 from polefuse.simulation.recording.results import Delivery, RereadRecorder
-from polefuse.simulation.scenario import PartitionNode
+from polefuse.simulation.scenario import AddIntersections, PartitionNode, Scenario
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.subscriber_behaviour import (
     SubscriberStalls,
@@ -48,45 +52,71 @@ def _list_endpoints(context: SectorContext) -> list[Endpoint]:
     ]
 
 
-def _build_stream_paths(context: SectorContext, stalls: SubscriberStalls) -> dict[int, str]:
+def _can_list_intersections(scenario: Scenario) -> bool:
+    """A node refuses a stream that lists an intersection before it has been added."""
+    return scenario.subscribers.connections == "per_sector" and not scenario.has_event(
+        AddIntersections
+    )
+
+
+def group_contexts(contexts: Sequence[SectorContext]) -> list[list[SectorContext]]:
+    """Return the sectors that share their streams: as in the client, those of one shard."""
+    groups: dict[int, list[SectorContext]] = {}
+    for context in contexts:
+        sector = context.shard if _can_list_intersections(context.scenario) else context.sector
+        groups.setdefault(sector.id, []).append(context)
+    return list(groups.values())
+
+
+def _build_stream_paths(
+    context: SectorContext, ids: list[int], stalls: SubscriberStalls
+) -> dict[int, str]:
     """Return each stream's path, by its first intersection. A stalling subscriber shares none."""
-    ids: list[int] = context.layout.intersection_ids.tolist()
     is_per_sector = context.scenario.subscribers.connections == "per_sector"
     shared_ids = [key for key in ids if is_per_sector and not stalls.is_ever_stalled(key)]
     paths = {key: f"/v1/intersections/{key}/results" for key in ids if key not in shared_ids}
     if shared_ids:
-        query = "" if shared_ids == ids else f"?intersections={','.join(map(str, shared_ids))}"
+        is_listed = shared_ids != ids or (
+            context.shard.joined_sectors and _can_list_intersections(context.scenario)
+        )
+        query = f"?intersections={','.join(map(str, shared_ids))}" if is_listed else ""
         paths[shared_ids[0]] = f"/v1/sectors/{context.sector.id}/results{query}"
     return paths
 
 
-class _SectorSubscribers:
-    """Keeps every intersection subscribed at the selected endpoints."""
+class _ShardSubscribers:
+    """Keeps every intersection of contexts, one group of group_contexts, subscribed."""
 
     def __init__(
         self,
-        context: SectorContext,
+        contexts: Sequence[SectorContext],
         api: NodeApi,
         fault_board: FaultBoard,
         queue: RecorderQueue,
         group: asyncio.TaskGroup,
     ) -> None:
+        context = contexts[0]
         self.endpoints: list[Endpoint] = _list_endpoints(context)  # in priority order
-        self._sector, self._api = context.sector.id, api
+        self._slow_endpoint: Endpoint | None = None
+        self._api = api
         self._has_partitions = context.scenario.has_event(PartitionNode)
         self._fault_board = fault_board
         self._queue = queue
-        self._group = group
+        self.group = group
         self._format = RESULT_FORMATS[context.scenario.subscribers.stream]
         self._stalls = SubscriberStalls(context)
-        self._intersections: list[int] = context.layout.intersection_ids.tolist()
-        self._paths = _build_stream_paths(context, self._stalls)
+        self._sector_ids: dict[int, int] = {  # by intersection ID
+            key: item.sector.id
+            for item in contexts
+            for key in item.layout.intersection_ids.tolist()
+        }
+        self._paths = _build_stream_paths(context, list(self._sector_ids), self._stalls)
         self._read_time_ns = context.read_time_ns
         self._follows_all = context.scenario.subscribers.replicas == "all"
         self._newest_messages: dict[int, dict[Endpoint, bytes]] = {key: {} for key in self._paths}
         self._connect_locks: dict[Endpoint, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._messages: dict[bytes, bytes] = {}  # those of _deliveries
-        self._deliveries: list[Delivery] = []
+        self._deliveries = defaultdict[int, list[Delivery]](list)  # by sector ID
         self._supervisors = [
             group.create_task(self._maintain_streams(key, Random(f"{context.scenario.seed} {key}")))
             for key in self._paths
@@ -106,12 +136,14 @@ class _SectorSubscribers:
                 selected: Sequence[Endpoint] = self.endpoints
                 if not self._follows_all:
                     frames = {key: self._format.parse_frame(data) for key, data in messages.items()}
-                    selected = selector.select_replicas(selected, frames, time.monotonic())
+                    selected = selector.select_replicas(
+                        selected, frames, time.monotonic(), slow_replica=self._slow_endpoint
+                    )
                 for endpoint in streams.keys() - selected:
                     streams.pop(endpoint).cancel()
                 for endpoint in selected - streams.keys():
                     stream = self._keep_subscribed(intersection, endpoint)
-                    streams[endpoint] = self._group.create_task(stream)
+                    streams[endpoint] = self.group.create_task(stream)
                 await asyncio.sleep(delay_s)
                 delay_s = SELECTION_INTERVAL_S
         finally:
@@ -124,25 +156,39 @@ class _SectorSubscribers:
         for poll_count in itertools.count():
             await asyncio.sleep(_ROUTE_POLL_INTERVAL_S)
             source = self.endpoints[poll_count % len(self.endpoints)]
-            routes[source] = await self._fetch_route(session, source)
+            route = await self._fetch_route(session, source)
+            routes[source] = (
+                [Endpoint(item.node, item.url) for item in route.replicas] if route else []
+            )
             # A replica may have an old configuration, so one is dropped only when none lists it.
             listed = [item for endpoint in self.endpoints for item in routes.get(endpoint, ())]
             self.endpoints = list(dict.fromkeys(listed)) or self.endpoints
 
+    async def follow_slow_node(self, session: aiohttp.ClientSession, random: Random) -> None:
+        """Learn which replica lacks CPU time, as often as the client renews its route."""
+        while True:
+            await asyncio.sleep(random.uniform(*ROUTE_LIFETIME_RANGE_S))
+            for source in self.endpoints:
+                if route := await self._fetch_route(session, source):
+                    slow_endpoints = (x for x in self.endpoints if x.node == route.slow_node)
+                    self._slow_endpoint = next(slow_endpoints, None)
+                    break
+
     def submit_deliveries(self) -> None:
-        self._queue.submit_batch(self._sector, self._deliveries)
-        self._deliveries, self._messages = [], {}
+        for sector, deliveries in self._deliveries.items():
+            self._queue.submit_batch(sector, deliveries)
+        self._deliveries.clear()
+        self._messages.clear()
 
     async def _fetch_route(
         self, session: aiohttp.ClientSession, source: Endpoint
-    ) -> list[Endpoint]:
-        url = f"{source.base_url}/v1/intersections/{self._intersections[0]}"
+    ) -> SectorRoute | None:
+        url = f"{source.base_url}/v1/intersections/{min(self._sector_ids)}"
         with contextlib.suppress(*TRANSIENT_ERRORS):
             async with session.get(url, timeout=_ROUTE_TIMEOUT) as response:
                 response.raise_for_status()
-                route = msgspec.json.decode(await response.read(), type=SectorRoute)
-                return [Endpoint(replica.node, replica.url) for replica in route.replicas]
-        return []
+                return msgspec.json.decode(await response.read(), type=SectorRoute)
+        return None
 
     async def _keep_subscribed(self, intersection: int, endpoint: Endpoint) -> None:
         while True:
@@ -172,9 +218,13 @@ class _SectorSubscribers:
     ) -> None:
         received_ns, newest_messages[endpoint] = self._read_time_ns(), messages[-1]
         for message in messages:
-            # Equal copies become one object, which the queue serializes once.
-            self._deliveries.append((self._messages.setdefault(message, message), received_ns))
-        if len(self._deliveries) >= _BATCH_DELIVERY_COUNT:
+            # A packed stream also has the sectors of the shard that another process follows.
+            sector = self._sector_ids.get(self._format.parse_intersection(message))
+            if sector is not None:
+                # Equal copies become one object, which the queue serializes once.
+                delivery = self._messages.setdefault(message, message), received_ns
+                self._deliveries[sector].append(delivery)
+        if max(map(len, self._deliveries.values()), default=0) >= _BATCH_DELIVERY_COUNT:
             self.submit_deliveries()
 
     def _is_blocked(self, intersection: int, node: int) -> bool:
@@ -195,38 +245,48 @@ async def _probe_lag(context: SectorContext, lags: Sequence[LagRecorder]) -> Non
             lag.record_lag(now_ns, max_lag_ns)
 
 
-async def _record_sector(
-    context: SectorContext,
+async def _reread_samples(
+    context: SectorContext, rereader: Rereader, subscribers: _ShardSubscribers
+) -> None:
+    """Return at the end of the run, when the sampled rereads may still be running."""
+    for time_ns, intersection, frame, replica_index in generate_reread_samples(context):
+        await asyncio.sleep((time_ns - context.read_time_ns()) / SECOND_NS)
+        endpoint = subscribers.endpoints[replica_index]
+        subscribers.group.create_task(rereader.reread_result(endpoint, intersection, frame))
+    await asyncio.sleep((context.end_ns - context.read_time_ns()) / SECOND_NS)
+
+
+async def _record_sectors(
+    contexts: Sequence[SectorContext],
     api: NodeApi,
     fault_board: FaultBoard,
     queue: RecorderQueue,
-    records: RecordBuffer,
+    records: Mapping[int, RecordBuffer],
 ) -> None:
-    async def sleep_until(time_ns: int) -> None:
-        await asyncio.sleep((time_ns - context.read_time_ns()) / SECOND_NS)
-
-    rereads = RereadRecorder(records)
+    first, recorders = contexts[0], [RereadRecorder(records[item.sector.id]) for item in contexts]
     connector = aiohttp.TCPConnector(limit=0, ssl=api.tls_context)
     session = aiohttp.ClientSession(connector=connector, headers=api.headers, timeout=_TIMEOUT)
     async with session, asyncio.TaskGroup() as group:
-        subscribers = _SectorSubscribers(context, api, fault_board, queue, group)
-        follower = (
-            group.create_task(subscribers.follow_route(session)) if context.is_remote else None
-        )
-        rereader = Rereader(context, session, fault_board, rereads)
-        for time_ns, intersection, frame, replica_index in generate_reread_samples(context):
-            await sleep_until(time_ns)
-            endpoint = subscribers.endpoints[replica_index]
-            group.create_task(rereader.reread_result(endpoint, intersection, frame))
-        await sleep_until(context.end_ns)
-        if follower:
+        subscribers = _ShardSubscribers(contexts, api, fault_board, queue, group)
+        random = Random(f"route {first.scenario.seed} {first.sector.id}")
+        followers = [group.create_task(subscribers.follow_slow_node(session, random))]
+        if first.is_remote:
+            followers.append(group.create_task(subscribers.follow_route(session)))
+        rereaders = {
+            context: Rereader(context, session, fault_board, recorder)
+            for context, recorder in zip(contexts, recorders, strict=True)
+        }
+        await asyncio.gather(*(_reread_samples(*item, subscribers) for item in rereaders.items()))
+        for follower in followers:
             follower.cancel()
-        for endpoint in subscribers.endpoints:
+        for rereader, endpoint in itertools.product(rereaders.values(), subscribers.endpoints):
             group.create_task(rereader.reread_history(endpoint))
         subscribers.close()
         subscribers.submit_deliveries()
-        queue.finish_producer()
-    rereads.flush()
+        for _ in contexts:
+            queue.finish_producer()
+    for recorder in recorders:
+        recorder.flush()
 
 
 def run_subscribers(
@@ -239,15 +299,15 @@ def run_subscribers(
     """Subscribe to every intersection of the sectors, and return after the final reread."""
     lags = [LagRecorder(item, records[item.sector.id], "subscribers") for item in contexts]
 
-    async def record_sectors() -> None:
+    async def record_groups() -> None:
         await asyncio.gather(
             _probe_lag(contexts[0], lags),
             *(
-                _record_sector(item, api, fault_board, queue, records[item.sector.id])
-                for item in contexts
+                _record_sectors(members, api, fault_board, queue, records)
+                for members in group_contexts(contexts)
             ),
         )
 
-    uvloop.run(record_sectors())
+    uvloop.run(record_groups())
     for lag in lags:
         lag.flush()

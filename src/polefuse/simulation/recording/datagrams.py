@@ -21,7 +21,7 @@ class DatagramRecorder:
         self._phase_ns = context.layout.phase_ns
         self._records = records
         self._inspector = WireInspector(
-            context.layout, context.sector.hello_period, context.pole_keys
+            context.layout, context.sector.hello_period, context.pole_keys, context.first_pole_row
         )
 
     def record_datagrams(self, downlink: Datagrams, uplink: Datagrams) -> None:

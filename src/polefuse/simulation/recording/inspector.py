@@ -47,8 +47,14 @@ class WireInspector:
     """
 
     def __init__(
-        self, layout: SectorLayout, hello_period: int, pole_keys: Mapping[int, bytes]
+        self,
+        layout: SectorLayout,
+        hello_period: int,
+        pole_keys: Mapping[int, bytes],
+        first_row: int = 0,
     ) -> None:
+        """first_row is that of the first pole of layout in its shard, as datagrams state it."""
+        self._first_row = first_row
         self._layout, self._hello_period = layout, hello_period
         self._keys = {pole: PoleKey(secret) for pole, secret in pole_keys.items()}
         self._get_ciphers = functools.lru_cache(2 * len(pole_keys))(self._derive_ciphers)
@@ -100,9 +106,14 @@ class WireInspector:
             grants,
             np.concatenate([item.handles for item in self._batches]),
         )
-        pole_rows, frames = uploads["pole_row"], uploads["frame"]
-        poles, is_hello = layout.pole_ids.take(pole_rows, mode="clip"), pole_rows == NOT_AN_UPLOAD
-        is_listed = pole_rows < layout.pole_count
+        pole_rows, frames = uploads["pole_row"] - self._first_row, uploads["frame"]
+        poles = layout.pole_ids.take(pole_rows, mode="clip")
+        is_hello = uploads["pole_row"] == NOT_AN_UPLOAD
+        is_listed = is_hello | (pole_rows >= 0) & (pole_rows < layout.pole_count)
+        # Poles that an operator adds to an earlier sector of the shard move these rows.
+        is_authentic = uploads["grant_index"] != NO_GRANT
+        poles[is_authentic] = grants["pole"][uploads["grant_index"][is_authentic]]
+        is_listed |= is_authentic
         for index in np.flatnonzero(is_hello).tolist():
             if hello := parse_hello(datagrams[index]):
                 poles[index], frames[index] = hello.pole, hello.frame

@@ -1,4 +1,4 @@
-"""Reads and validates a recording's files. docs/operating/recordings.md lists their columns."""
+"""Reads and validates a recording's files. docs/connect/detectors.md lists their columns."""
 
 import functools
 import logging

@@ -29,6 +29,7 @@ class ScheduleKind(Enum):
     ACCIDENT = "accident"  # the same, with wrong disks or clocks on several nodes at once
     COMPOUND = "compound"  # accidents that coincide with others, or that leave no trace
     SECTOR = "sector"  # whole sector replicas with poles, grants and site changes
+    SHARD = "shard"  # the same, with two or three radio sectors in one register
 
 
 KindOption = Annotated[ScheduleKind, typer.Option(help="What the schedules exercise.")]
@@ -43,7 +44,8 @@ def check_seed(
         ScheduleKind.REGISTER: _check_register,
         ScheduleKind.ACCIDENT: partial(_check_accident, generate_accident),
         ScheduleKind.COMPOUND: partial(_check_accident, generate_compound_accident),
-        ScheduleKind.SECTOR: _check_sector,
+        ScheduleKind.SECTOR: partial(_check_sector, False),
+        ScheduleKind.SHARD: partial(_check_sector, True),
     }
     counts = Counter(schedules=1)
     try:
@@ -75,11 +77,12 @@ def _check_accident(
     return AccidentCluster(accident, log).find_violations()
 
 
-def _check_sector(seed: int, counts: Counter[str], log: _Log) -> dict[str, str]:
+def _check_sector(is_shard: bool, seed: int, counts: Counter[str], log: _Log) -> dict[str, str]:
     # Imported here because it loads Numba and PyArrow, which the other kinds do not need.
     from polefuse.simulation.schedules import sectors
 
-    document, severity = sectors.generate_scenario(seed)
+    generate = sectors.generate_shard_scenario if is_shard else sectors.generate_scenario
+    document, severity = generate(seed)
     if log:
         log(json.dumps(document, indent=2))
     counts.update([severity.value], events=len(document["events"]))

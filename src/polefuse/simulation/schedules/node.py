@@ -8,7 +8,6 @@ from polefuse.constants import (
     FRAME_PERIOD_NS,
     LATEST_CLOSE_NS,
     MILLISECOND_NS,
-    PLAN_HORIZON_FRAMES,
     PLAN_LEAD_FRAMES,
 )
 from polefuse.replication.interface import (
@@ -18,6 +17,7 @@ from polefuse.replication.interface import (
     ReadAnswer,
     ReplicaStatus,
 )
+from polefuse.replication.limits import GRANT_HORIZON_FRAMES
 from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.replica import Replica
 from polefuse.simulation.schedules.environment import Environment, ObservedDisk, ProcessKilledError
@@ -227,7 +227,7 @@ class NodeProcess:
         outcome = b"<%b %d>" % (label, len(proposed_frames))
         proposed_frames[outcome] = request.frame
         next_owner = self.replica.choose_next_owner(now, request.frame, is_starved)
-        offsets = range(PLAN_LEAD_FRAMES, PLAN_HORIZON_FRAMES + 1)
+        offsets = range(PLAN_LEAD_FRAMES, GRANT_HORIZON_FRAMES + 1)
         revisions = [self.replica.get_decided_revision(request.frame + item) for item in offsets]
         plan = b" ".join(b"%d" % revision for revision in revisions)
         self.replica.propose_outcome(now, request.frame, outcome, plan, next_owner)

@@ -75,6 +75,21 @@ def generate_scenario(seed: int) -> tuple[Table, Severity]:
     return document, severity
 
 
+def generate_shard_scenario(seed: int) -> tuple[Table, Severity]:
+    """Return generate_scenario(seed) for a shard. Changes and radio faults may hit one sector."""
+    document, severity = generate_scenario(seed)
+    random = Random(f"shard schedule {seed}")
+    sector_count = random.choice((2, 3))
+    # With an odd count, add_intersections adds a whole sector to the running shard.
+    count = 2 * sector_count - random.randrange(2)
+    document["site"] |= {"intersections": count, "intersections_per_sector": 2}
+    document["cluster"]["sectors_per_shard"] = sector_count
+    for event in document["events"]:
+        if event["kind"] in ("set_budget", "set_radio") and random.random() < 0.75:
+            event["sector"] = random.randrange(sector_count)
+    return document, severity
+
+
 def find_violations(document: Table, severity: Severity) -> dict[str, str]:
     """Play document, and return each promise's first violation that severity does not excuse."""
     report = build_report(summarize_scenario(parse_scenario(document), process_count=1))

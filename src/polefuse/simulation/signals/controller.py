@@ -53,7 +53,7 @@ class SimulatedController:
             if mask & (self.bits.get(group, 0) | self._pulses.get(group, 0)):
                 phases[group[0]].append(phase)
         self._pulses = {}
-        requests = [row.strategy for row in self.priority.rows if row.is_open]
+        requests = {row.strategy: row.arrival_s for row in self.priority.rows if row.is_open}
         self.signal.advance_time(phases["vehicle"], phases["pedestrian"], requests, unix_s)
 
     def answer_datagram(self, data: bytes, unix_s: float) -> bytes | None:

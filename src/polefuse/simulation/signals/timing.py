@@ -2,19 +2,11 @@
 
 import math
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum
-from typing import NamedTuple
 
 from polefuse.adapters.object_ids import PhaseColumn, Termination
-
-
-class Coordination(NamedTuple):
-    """The first stage is green at least from offset_s to offset_s + green_s in each cycle."""
-
-    cycle_s: float
-    green_s: float
-    offset_s: float
+from polefuse.simulation.signals.coordinator import Coordination, Coordinator, PriorityLimits
 
 
 @dataclass(frozen=True)
@@ -31,6 +23,7 @@ class TimingPlan:
     pedestrian_clearance_s: float = 7.0
     max_priority_extension_s: float = 15.0
     coordination: Coordination | None = None  # for two stages; it replaces max_green_s
+    priority_limits: PriorityLimits = field(default_factory=PriorityLimits)  # with coordination
 
     @property
     def clearance_s(self) -> float:
@@ -50,7 +43,10 @@ class Interval(Enum):
 
 
 class ActuatedSignal:
-    """A priority request extends its phase's green, or ends another one after its minimum."""
+    """A priority request extends its phase's green, or ends another one after its minimum.
+
+    With coordination, a Coordinator limits both.
+    """
 
     def __init__(self, plan: TimingPlan, now_s: float) -> None:
         self.plan, self.stage_index, self.interval = plan, 0, Interval.GREEN
@@ -59,6 +55,9 @@ class ActuatedSignal:
         self._conflict_s = math.inf  # when another stage was first called during this green
         self._vehicle_calls, self._pedestrian_calls = set[int](), set[int]()
         self._walking_phases: set[int] = set()
+        self._coordinator = plan.coordination and Coordinator(
+            plan.coordination, plan.priority_limits, plan.min_green_s, plan.clearance_s, now_s
+        )
 
     @property
     def phases(self) -> tuple[int, ...]:
@@ -73,25 +72,25 @@ class ActuatedSignal:
         self,
         vehicle_phases: Collection[int],
         pedestrian_phases: Collection[int],
-        priority_phases: Collection[int],
+        arrivals_s: Mapping[int, float],
         now_s: float,
     ) -> None:
-        """Move to now_s, with the phases whose detectors call and those with a request."""
+        """Move to now_s, with the phases whose detectors call, and the requests by phase."""
         self._now_s, plan, elapsed_s = now_s, self.plan, now_s - self._start_s
-        self._vehicle_calls.update(filter(plan.find_ring, [*vehicle_phases, *priority_phases]))
+        self._vehicle_calls.update(filter(plan.find_ring, [*vehicle_phases, *arrivals_s]))
         self._vehicle_calls.update(plan.stages[0] if plan.coordination else ())
         self._pedestrian_calls.update(filter(plan.find_ring, pedestrian_phases))
         if self.interval is Interval.GREEN:
             if self._vehicle_calls.intersection(self.phases):
                 self._actuation_s = now_s
             self._vehicle_calls.difference_update(self.phases)
-            if termination := self._find_termination(set(filter(plan.find_ring, priority_phases))):
+            if termination := self._find_termination(arrivals_s):
                 self.interval, self.termination, self._start_s = Interval.YELLOW, termination, now_s
         elif self.interval is Interval.YELLOW:
             if elapsed_s >= plan.yellow_s:
                 self.interval, self._start_s = Interval.RED_CLEARANCE, now_s
         elif elapsed_s >= plan.red_clearance_s:
-            self._start_next_stage(priority_phases)
+            self._start_next_stage(arrivals_s)
 
     def list_phases(self) -> Mapping[PhaseColumn, Collection[int]]:
         """Return the phases whose bit is set in each column."""
@@ -112,16 +111,18 @@ class ActuatedSignal:
             PhaseColumn.PHASE_ONS: self.phases,
         }
 
-    def _find_termination(self, priority_phases: set[int]) -> Termination | None:
+    def _find_termination(self, arrivals_s: Mapping[int, float]) -> Termination | None:
         plan, now_s = self.plan, self._now_s
-        if not (self._vehicle_calls or self._pedestrian_calls):
-            return None
-        self._conflict_s = min(self._conflict_s, now_s)
+        if has_call := bool(self._vehicle_calls or self._pedestrian_calls):
+            self._conflict_s = min(self._conflict_s, now_s)
         crossing_s = plan.walk_s + plan.pedestrian_clearance_s if self._walking_phases else 0
         if now_s - self._start_s < max(plan.min_green_s, crossing_s):
             return None
-        if plan.coordination:
-            return self._find_coordinated_termination(plan.coordination, priority_phases)
+        if self._coordinator:
+            return self._find_coordinated_termination(self._coordinator, arrivals_s, has_call)
+        if not has_call:
+            return None
+        priority_phases = set(filter(plan.find_ring, arrivals_s))
         if priority_phases.intersection(self.phases):
             is_over = now_s - self._conflict_s >= plan.max_green_s + plan.max_priority_extension_s
             return Termination.MAX_OUT if is_over else None
@@ -132,19 +133,21 @@ class ActuatedSignal:
         return Termination.MAX_OUT if now_s - self._conflict_s >= plan.max_green_s else None
 
     def _find_coordinated_termination(
-        self, coordination: Coordination, priority_phases: set[int]
+        self, coordinator: Coordinator, arrivals_s: Mapping[int, float], has_call: bool
     ) -> Termination | None:
-        """Priority takes only the second stage's time above its minimum, so the cycle holds."""
-        plan, (cycle_s, green_s, offset_s) = self.plan, coordination
-        position_s = (self._now_s - offset_s) % cycle_s
-        has_priority = not priority_phases.isdisjoint(plan.stages[0])
+        """Only the first stage has priority."""
+        times_s = [arrivals_s[phase] for phase in self.plan.stages[0] if phase in arrivals_s]
         if self.stage_index == 0:
-            latest_s = max(cycle_s - 2 * plan.clearance_s - plan.min_green_s, green_s)
-            is_due = (latest_s if has_priority else green_s) <= position_s < latest_s + 1
-            return Termination.FORCE_OFF if is_due else None
-        if has_priority or not green_s <= position_s < cycle_s - plan.clearance_s:
-            return Termination.FORCE_OFF
-        return Termination.GAP_OUT if self._now_s - self._actuation_s >= plan.passage_s else None
+            must_yield = coordinator.must_yield(times_s, has_call, self._now_s)
+            return Termination.FORCE_OFF if must_yield else None
+        if coordinator.must_force_off(times_s, self._start_s, self._now_s):
+            termination = Termination.FORCE_OFF
+        elif self._now_s - self._actuation_s >= self.plan.passage_s:
+            termination = Termination.GAP_OUT
+        else:
+            return None
+        coordinator.end_cycle()
+        return termination
 
     def _start_next_stage(self, priority_phases: Collection[int]) -> None:
         stages, calls = self.plan.stages, self._vehicle_calls | self._pedestrian_calls

@@ -4,15 +4,16 @@ from pathlib import Path
 
 from polefuse.archive.layout import create_archive
 from polefuse.archive.store import Store
-from polefuse.archive.writer import HistoryEvent, SectorWriter
+from polefuse.archive.writer import ShardWriter, merge_sectors
 from polefuse.client.connection import HistoryGap
+from polefuse.client.history import HistoryEvent
 from polefuse.config.topology import build_topology
 from polefuse.replication.interface import ReadStatus
 from polefuse.simulation.virtual.sector_simulation import SectorSimulation
 
 
 def read_history(simulation: SectorSimulation, frames: range) -> list[HistoryEvent]:
-    """Return what the replicas have of frames. A frame that none can read counts as lost."""
+    """Return the shard's outcomes of frames. A frame that no replica can read counts as lost."""
     events: list[HistoryEvent] = []
     while frames:
         answer = simulation.read_outcomes(frames)
@@ -31,13 +32,14 @@ def read_history(simulation: SectorSimulation, frames: range) -> list[HistoryEve
 
 
 def archive_sector(directory: Path, simulation: SectorSimulation) -> None:
-    """Write the recorded frames of simulation to the archive in directory."""
+    """Write the shard's recorded frames to directory, if simulation has its first sector."""
     context, store = simulation.context, Store(str(directory))
     topology = build_topology(context.site)
+    if (shard := merge_sectors(topology).get(context.sector.id)) is None:
+        return
     create_archive(store, topology.name, topology.first_frame)
-    sector = next(item for item in topology.sectors if item.id == context.sector.id)
-    writer = SectorWriter(store, sector, period=context.recorded_frames)
-    writer.update_sector(sector, topology.revision, {})
+    writer = ShardWriter(store, shard, period=context.recorded_frames)
+    writer.update_shard(shard, topology.revision, b"")
     writer.resume_archive(context.recorded_frames.start)
     while not writer.is_finished:
         frames = writer.get_missing_frames()

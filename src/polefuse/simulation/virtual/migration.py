@@ -1,4 +1,4 @@
-"""The administrator's part of a site change, for one sector in virtual time."""
+"""The administrator's part of a site change, for one shard in virtual time."""
 
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -16,7 +16,7 @@ _POLL_INTERVAL_NS = 250 * MILLISECOND_NS
 
 
 class SectorMigration:
-    """Moves site, which lists this sector only, towards each target. apply_site follows a step."""
+    """Moves site, which lists this shard only, towards each target. apply_site follows a step."""
 
     def __init__(
         self,
@@ -26,7 +26,7 @@ class SectorMigration:
         apply_site: Callable[[], None],
     ) -> None:
         def select_sector(site: Site) -> Site:
-            return replace(site, sectors=site.sectors[context.sector.id : context.sector.id + 1])
+            return replace(site, sectors=tuple(s for s in site.sectors if s.id == context.shard.id))
 
         self.site = select_sector(context.history.initial)
         self.pending_targets: deque[Site] = deque()
@@ -67,6 +67,7 @@ class SectorMigration:
                 site.sectors[0],
                 budget_mbit_s=target.budget_mbit_s,
                 intersections=target.intersections,
+                joined_sectors=target.joined_sectors,
             )
             return replace(site, sectors=(sector,))
 

@@ -7,6 +7,7 @@ from typing import Final
 
 from polefuse.constants import MILLISECOND_NS, REPLICA_COUNT
 from polefuse.replication.interface import Instant, PeerMessage
+from polefuse.replication.messages import is_heartbeat
 from polefuse.server.transport.blocks import MAX_BLOCK_BYTES
 from polefuse.server.transport.channel import ChannelOffer
 from polefuse.server.transport.endpoint import Endpoint
@@ -57,7 +58,7 @@ class PeerNetwork:
             return
         endpoint, now_ns = host.endpoint, self._scheduler.now_ns
         for node, payload, is_bulk in messages:
-            if is_bulk or not endpoint.queue_message(node, 0, payload):
+            if is_bulk or not endpoint.queue_message(node, 0, payload, is_heartbeat(payload)):
                 self._write_stream(source, node, payload, is_bulk)
         peer_count = sum(channel.is_confirmed for channel in endpoint.channels.values())
         endpoint.is_peer_missing = peer_count < REPLICA_COUNT - 1

@@ -18,10 +18,11 @@ from polefuse.storage.requests import StorageCompletion
 from polefuse.storage.values import Owner
 
 Arguments = TypeVarTuple("Arguments")
-Datagrams = list[tuple[bytes, Any]]  # payload, pole row
+Datagrams = list[tuple[bytes, Any]]  # payload, pole row in the shard
 
 # The time for which decoding, fusing, planning and packing one frame occupy a worker.
 _FUSION_NS = 8 * MILLISECOND_NS
+_JOINED_POLE_FUSION_NS = _FUSION_NS // 100  # for each pole of a shard's further radio sectors
 _SOCKET_BUFFER_DATAGRAMS = 3_000
 _MIN_TIMER_INTERVAL_NS = 50_000
 
@@ -54,7 +55,8 @@ class ReplicaProcess:
         self._storage = StorageQueues(scheduler, disk, self._complete_storage)
         self._inputs: deque[tuple[Callable[..., None], tuple[Any, ...]]] = deque()
         self._datagrams: list[bytes] = []
-        self._busy_until_ns = 0
+        joined_count = sum(len(sector.poles) for sector in context.shard.radio_sectors[1:])
+        self._busy_until_ns, self._fusion_ns = 0, _FUSION_NS + joined_count * _JOINED_POLE_FUSION_NS
         self._timer_ns = NEVER_NS
         identity = Owner(node, random.getrandbits(63))
         bundles = {bundle.hash: bundle for _, bundle in context.rollouts}
@@ -62,7 +64,7 @@ class ReplicaProcess:
             identity,
             settings,
             context.bundle,
-            context.pole_keys,
+            context.shard_pole_keys,
             self.read_clock(),
             bundles=bundles,
         )
@@ -123,7 +125,7 @@ class ReplicaProcess:
             previous_count = self.replica.fused_frame_count
             handle_input(self.read_clock(), *arguments)
             if fused_count := self.replica.fused_frame_count - previous_count:
-                self._busy_until_ns = self._scheduler.now_ns + fused_count * _FUSION_NS
+                self._busy_until_ns = self._scheduler.now_ns + fused_count * self._fusion_ns
                 self._scheduler.call_at(self._busy_until_ns, self._resume)
             else:
                 self._flush_output()

@@ -19,27 +19,28 @@ from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.virtual.contexts import build_virtual_contexts
 from polefuse.simulation.virtual.sector_pool import SectorPool
 from polefuse.simulation.virtual.sector_simulation import SectorSimulation
+from polefuse.simulation.virtual.shard_simulation import ShardSimulation
 
 _PROGRESS_INTERVAL_NS = 2 * SECOND_NS
 
 
 class _VirtualCluster:
-    """A FaultTarget that applies each fault to the node's replicas in all sectors."""
+    """A FaultTarget that applies each fault to the node's replicas in all shards."""
 
     def __init__(self, pool: SectorPool) -> None:
-        self._map_sectors = pool.map_sectors
+        self._pool = pool
 
     def rank_replicas(self, sector: int) -> list[int]:
-        return self._map_sectors(SectorSimulation.rank_replicas)[sector]
+        return self._pool.map_sectors(_rank_replicas)[sector]
 
     def set_faults(self, node: int, faults: NodeFaults) -> None:
-        self._map_sectors(methodcaller("set_faults", node, faults))
+        self._pool.update_shards(methodcaller("set_faults", node, faults))
 
     def snapshot_disks(self, event_index: int) -> None:
-        self._map_sectors(methodcaller("snapshot_disks", event_index))
+        self._pool.update_shards(methodcaller("snapshot_disks", event_index))
 
     def alter_disk(self, node: int, disk: DiskState, event_index: int) -> None:
-        self._map_sectors(methodcaller("alter_disk", node, disk, event_index))
+        self._pool.update_shards(methodcaller("alter_disk", node, disk, event_index))
 
 
 class VirtualRun:
@@ -56,14 +57,16 @@ class VirtualRun:
         *,
         process_count: int | None = None,
     ) -> None:
-        def create_simulation(context: SectorContext) -> SectorSimulation:
+        def create_simulation(
+            context: SectorContext, shard: ShardSimulation | None
+        ) -> SectorSimulation:
             sector = context.sector.id
             records = (
                 RecordWriter(output_directory, f"sector-{sector}")
                 if output_directory
                 else RecordBuffer()
             )
-            return SectorSimulation(context, create_world(scenario, sector, bundle), records)
+            return SectorSimulation(context, create_world(scenario, sector, bundle), records, shard)
 
         contexts = build_virtual_contexts(scenario, bundle)
         self._start_ns, self._end_ns = contexts[0].start_ns, contexts[0].end_ns
@@ -83,6 +86,8 @@ class VirtualRun:
         self.pool.map_sectors(
             partial(_finish_sector, self._schedule.resolved_nodes, archive_directory)
         )
+        # The reread of one radio sector advances the others of its shard, which keep recording.
+        self.pool.map_sectors(_close_records)
 
     def summarize_sectors(self) -> list[SectorSummary]:
         """Score the records in memory, after play_scenario."""
@@ -115,6 +120,10 @@ def summarize_scenario(
         return run.summarize_sectors()
 
 
+def _rank_replicas(simulation: SectorSimulation) -> list[int]:
+    return simulation.shard.rank_replicas()
+
+
 def _finish_sector(
     resolved_nodes: dict[int, int], archive_directory: Path | None, simulation: SectorSimulation
 ) -> None:
@@ -123,6 +132,9 @@ def _finish_sector(
         from polefuse.simulation.virtual.archiver import archive_sector  # slow to import
 
         archive_sector(archive_directory, simulation)
+
+
+def _close_records(simulation: SectorSimulation) -> None:
     if isinstance(simulation.records, RecordWriter):
         simulation.records.close()
 

@@ -31,6 +31,7 @@ from polefuse.simulation.subscriber_behaviour import (
 from polefuse.simulation.virtual.replica_process import ReplicaProcess
 
 _READ_BATCH_FRAMES = 64
+_MAX_REQUEST_COUNT = 2**40  # of one radio sector
 _BATCH_DELIVERY_COUNT = 1024
 _READ_TIMEOUT_NS = 3 * SECOND_NS
 
@@ -42,6 +43,18 @@ class _Read(NamedTuple):
     frames: range
 
 
+class OutcomeCache:
+    """Rendering is a pure function of an outcome's bytes, so a shard's subscribers share it."""
+
+    def __init__(self) -> None:
+        self.split_outcome = functools.lru_cache(maxsize=4)(list_outcome_records)
+        self.get_digests = functools.cache(self._compute_digests)
+
+    def _compute_digests(self, outcome: bytes, frame: int) -> dict[int, str]:
+        results = render_results(outcome, frame)
+        return {intersection: compute_digest(data) for intersection, data in results.items()}
+
+
 class VirtualSubscribers:
     """Records the decisions of processes, the running replicas by node ID, and rereads them."""
 
@@ -51,6 +64,7 @@ class VirtualSubscribers:
         scheduler: Scheduler,
         records: RecordBuffer,
         processes: Mapping[int, ReplicaProcess],
+        cache: OutcomeCache,
     ) -> None:
         self._frames = context.recorded_frames
         self._intersections: list[int] = context.layout.intersection_ids.tolist()
@@ -60,12 +74,11 @@ class VirtualSubscribers:
         self._unrecorded: list[Delivery] = []
         self._rereads = RereadRecorder(records)
         self._stalls = SubscriberStalls(context)
-        self._request_ids = itertools.count()
+        self._first_request_id = context.first_pole_row * _MAX_REQUEST_COUNT
+        self._request_ids = itertools.count(self._first_request_id)
         self._reads: dict[int, _Read] = {}
         self._unrecorded_answers: dict[int, ReadAnswer] = {}  # by request ID
-        # Rendering is a pure function of the outcome's bytes, so equal copies share one rendering.
-        self._split_outcome = functools.lru_cache(maxsize=4)(list_outcome_records)
-        self._get_digests = functools.cache(self._compute_digests)
+        self._cache = cache
         for sample in generate_reread_samples(context):
             scheduler.call_at(sample.time_ns, self._reread_sample, sample)
         self._nodes = list(dict.fromkeys(replica.node for replica in list_replicas(context)))
@@ -93,9 +106,10 @@ class VirtualSubscribers:
         if decision.frame not in self._frames:
             return
         now_ns = self._scheduler.now_ns
-        for intersection, record in self._split_outcome(decision.outcome, decision.frame).items():
+        records = self._cache.split_outcome(decision.outcome, decision.frame)
+        for intersection in filter(records.__contains__, self._intersections):
             if not self._stalls.is_stalled(intersection, now_ns):
-                self._unrecorded.append((record, now_ns))
+                self._unrecorded.append((records[intersection], now_ns))
         if len(self._unrecorded) >= _BATCH_DELIVERY_COUNT:
             self._record_deliveries()
 
@@ -104,13 +118,15 @@ class VirtualSubscribers:
         self._unrecorded = []
 
     def receive_answer(self, answer: ReadAnswer) -> None:
+        if not 0 <= answer.request_id - self._first_request_id < _MAX_REQUEST_COUNT:
+            return  # Another radio sector has asked.
         if (read := self._reads.pop(answer.request_id, None)) is None:
             self._unrecorded_answers[answer.request_id] = answer
             return
         if answer.status is not ReadStatus.FOUND:
             self._record_frame(read, answer.first_frame, READ_ERRORS[answer.status][0], {})
         for frame, outcome in enumerate(answer.outcomes, answer.first_frame):
-            digests = self._get_digests(outcome, frame)
+            digests = self._cache.get_digests(outcome, frame)
             self._record_frame(read, frame, HTTPStatus.NOT_FOUND, digests)
         if answer.status is not ReadStatus.UNKNOWN:
             remaining_frames = read.frames[len(answer.outcomes) or 1 :]
@@ -157,10 +173,6 @@ class VirtualSubscribers:
         self._reads[request_id] = _Read(node, self._scheduler.now_ns, intersections, frames)
         frame_count = min(len(frames), _READ_BATCH_FRAMES)
         process.submit_input(process.replica.read_outcomes, request_id, frames.start, frame_count)
-
-    def _compute_digests(self, outcome: bytes, frame: int) -> dict[int, str]:
-        results = render_results(outcome, frame)
-        return {intersection: compute_digest(data) for intersection, data in results.items()}
 
     def _record_frame(
         self, read: _Read, frame: int, error_status: int, digests: dict[int, str]

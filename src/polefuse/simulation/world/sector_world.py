@@ -117,7 +117,7 @@ class SectorWorld:
         )
         self._encode_tokens = encode_tokens or StandInEncoder(sensor_model.measures_size)
         self._previous_views: tuple[SensorFrame, NDArray[np.float16]] | None = None
-        self._next_step = 0
+        self._next_step, self._range_m = 0, scenario.site.range_m
 
     def advance_frame(self) -> WorldFrame:
         """Return the next frame, beginning with step 0."""
@@ -133,7 +133,7 @@ class SectorWorld:
         salience = _gather_by_token(sensors, "salience")
         position_xy_m = np.stack([_gather_by_token(sensors, name) for name in ("x_m", "y_m")], -1)
         location_xy_m = np.round(position_xy_m / _LOCATION_RESOLUTION_M) * _LOCATION_RESOLUTION_M
-        truth = build_truth(self.layout, objects)
+        truth = build_truth(self.layout, objects, self._range_m)
         flags = is_blind, find_truncated_poles(sensors)
         return WorldFrame(step, tokens, salience, location_xy_m, *truth, sensors, *flags)
 

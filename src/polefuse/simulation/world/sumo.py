@@ -1,4 +1,18 @@
-"""Conversion of a SUMO network and its floating car data (FCD) to trajectory rows."""
+"""Conversion of a SUMO network and its floating car data (FCD) to trajectory rows.
+
+SUMO | Trajectory file
+- Traffic-light junctions within `--merge-distance-m` (25) of each other: One intersection at their
+  mean position, with all traffic within 60 m.
+- First timestep: Time 0.
+- Middle of a vehicle's front bumper: Moved back by half the length; persons are not moved.
+- Degrees clockwise from north: Radians anticlockwise from east.
+- `vType` without `length` or `width`: SUMO's default for its `vClass`.
+- Bus or truck class of at most 6 m; car class over 6 m: `car`; `truck`.
+- Bicycle, scooter, moped, motorcycle; tram: `cyclist`; `bus`.
+- Passengers, trains, ships, aircraft: Left out.
+
+The sources are FCDOutput.md and Vehicle_Type_Parameter_Defaults.md in SUMO's documentation.
+"""
 
 import contextlib
 import itertools

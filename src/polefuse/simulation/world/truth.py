@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
+from polefuse.constants import SCORED_RADIUS_M
 from polefuse.jit import kernel
 from polefuse.simulation.world.hazards import compute_time_to_collision, is_fast_motor_vehicle
 from polefuse.simulation.world.objects import RECORDED_RADIUS_M, RecordArray
@@ -37,11 +38,26 @@ def _find_hazards(
     return first_indices[:count], second_indices[:count], times_s[:count]
 
 
-def build_truth(layout: SectorLayout, objects: RecordArray) -> tuple[Columns, Columns]:
-    """Return the object and hazard columns, ordered by intersection and then by object id."""
+def build_truth(
+    layout: SectorLayout, objects: RecordArray, range_m: float = SCORED_RADIUS_M
+) -> tuple[Columns, Columns]:
+    """Return the object and hazard columns, ordered by intersection and then by object id.
+
+    A longer range_m adds objects, but no hazards.
+    """
+    truth = _build_columns(layout, objects, RECORDED_RADIUS_M)
+    if range_m == SCORED_RADIUS_M:
+        return truth
+    radius_m = range_m + RECORDED_RADIUS_M - SCORED_RADIUS_M
+    return _build_columns(layout, objects, radius_m)[0], truth[1]
+
+
+def _build_columns(
+    layout: SectorLayout, objects: RecordArray, radius_m: float
+) -> tuple[Columns, Columns]:
     offset_x = objects["x_m"] - layout.intersection_xy_m[:, :1]  # [intersection, object]
     offset_y = objects["y_m"] - layout.intersection_xy_m[:, 1:]
-    rows, indices = np.nonzero(offset_x**2 + offset_y**2 <= RECORDED_RADIUS_M**2)
+    rows, indices = np.nonzero(offset_x**2 + offset_y**2 <= radius_m**2)
     recorded = objects.take(indices)
     truth_objects: Columns = {
         "intersection": layout.intersection_ids[rows],

@@ -18,9 +18,11 @@ from polefuse.fusion.calibration.applied_poses import (
     MAX_CORRECTION_M,
     MAX_LATENCY_CORRECTION_S,
     TYPICAL_RANGE_M,
+    TYPICAL_SPEED_M_S,
 )
 from polefuse.fusion.calibration.proposals.reconciliation import MIN_LATENCY_S, get_pairs
 from polefuse.fusion.calibration.proposals.views import (
+    IDENTITY,
     Pose,
     get_accepted_pose,
     get_estimated_pose,
@@ -41,7 +43,6 @@ _DISTINCT_M: Final = 1.2
 # the second value.
 _OPENING_RESIDUAL_M: Final = 0.6
 _CLOSING_RESIDUAL_M: Final = 0.3
-_TYPICAL_SPEED_M_S: Final = 10.0
 
 
 def _list_components(is_linked: NDArray[np.bool_]) -> list[list[int]]:
@@ -86,7 +87,7 @@ def _choose_motion(
     is_distinct = distances_m + TYPICAL_RANGE_M * abs(rotations - rotations[best]) > _DISTINCT_M
     is_ambiguous = bool((totals[is_distinct] < totals[best] + _AMBIGUITY_MARGIN).any())
     if totals[0] < totals[best] + 1:
-        return 1, 0, is_ambiguous
+        return 1 + 0j, 0j, is_ambiguous
     return complex(rotations[best]), complex(shifts_m[best]), is_ambiguous
 
 
@@ -109,7 +110,7 @@ def _measure_residuals(estimate: Pose, applied: Pose) -> tuple[float, float]:
     turn_rad = abs(cmath.phase(estimate.factor / applied.factor))
     share = 1 - MAX_CORRECTION_M / max(shift_m + LIMIT_RANGE_M * turn_rad, MAX_CORRECTION_M)
     lag_s = max(abs(estimate.latency_s - applied.latency_s) - MAX_LATENCY_CORRECTION_S, 0)
-    return share * (shift_m + TYPICAL_RANGE_M * turn_rad), _TYPICAL_SPEED_M_S * lag_s
+    return share * (shift_m + TYPICAL_RANGE_M * turn_rad), TYPICAL_SPEED_M_S * lag_s
 
 
 def _assess_component(group: Record, monitors: RecordArray, members: list[int]) -> None:
@@ -126,9 +127,9 @@ def _assess_component(group: Record, monitors: RecordArray, members: list[int]) 
     is_knocked = monitors["knock"][rows].any(axis=1)
     if (has_moved & ~is_knocked).any():
         is_ambiguous |= _choose_motion(estimates, accepted, knocked, has_moved & is_knocked)[2]
-    identity, change = Pose(0j, 1, 0.0), Pose(shift_m, rotation, _choose_delay(estimates, accepted))
-    if change != identity:
-        estimates = [pose.follow_change(identity, change) for pose in estimates]
+    change = Pose(shift_m, rotation, _choose_delay(estimates, accepted), False)
+    if change != IDENTITY:
+        estimates = [pose.follow_change(IDENTITY, change) for pose in estimates]
         set_estimated_poses(group, dict(zip(members, estimates, strict=True)))
         monitors["knock_frame"][rows] = 0
     # A knock that the accepted pose refutes is removed when the estimates are applied.
@@ -163,7 +164,15 @@ def _withdraw_proposals(
     for name in ("has_proposal", "is_rejected", "is_ambiguous", "is_doubtful"):
         monitors[name][rows] = False
     monitors["log_count"][rows] = 0  # The old sightings would support the proposal again.
-    get_pairs(group)[is_withdrawn[:, None] | is_withdrawn] = 0, 0, 0, INITIAL_MATCH_RATE, 0, False
+    get_pairs(group)[is_withdrawn[:, None] | is_withdrawn] = (
+        0,
+        0,
+        0,
+        INITIAL_MATCH_RATE,
+        0,
+        False,
+        False,
+    )
 
 
 def assess_group(group: Record, monitors: RecordArray) -> None:

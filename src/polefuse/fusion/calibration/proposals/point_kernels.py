@@ -5,11 +5,14 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.fusion.calibration.state import POINT_DTYPE, VEHICLE_CATEGORY
-from polefuse.fusion.poles import find_bearing_bin
+from polefuse.fusion.calibration.matching import measure_length, measure_square
+from polefuse.fusion.calibration.state import VEHICLE_CATEGORY
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.arrays import load_vector
+from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, get_lane_indices, pack_mask
 
+_MAX_RESIDUAL_M: Final = 6.0
 _MATCH_WINDOW_S: Final = 0.9  # over which a reference point is extrapolated
 _INTERVAL_COST_M2_S2: Final = 2.0  # prefers the nearest in time among the points of one track
 # The squared gate is _MIN_GATE_M squared, plus _GATE_FACTOR times the variance per axis.
@@ -25,15 +28,16 @@ _GRID_WIDTH: Final = 160
 _MIN_TURN_COSINE: Final = 0.85  # between a pair's velocities, under a rotation that it votes for
 
 
-class Matches(NamedTuple):
-    """For each point, the nearest reference point of a road user with a similar velocity."""
-
-    rows: NDArray[np.int64]  # -1 if there is none
-    residuals_m: NDArray[np.complex128]  # where the reference expects it, minus its position
-    gates_m: NDArray[np.float64]
-    # The road users within _CROWD_RADIUS_M, the nearest one included.
-    crowd_sizes: NDArray[np.float64]
-    scores: NDArray[np.float64]  # from 1 without a residual to 0 at the gate and beyond
+# For a point, the nearest reference point of a road user with a similar velocity.
+_MATCH_DTYPE: Final = np.dtype(
+    [
+        ("row", np.int64),  # -1 if there is none within _MAX_RESIDUAL_M
+        ("residual_m", np.complex128),  # where the reference expects it, minus its position
+        ("gate_m", np.float64),
+        ("crowd_size", np.float64),  # road users within _CROWD_RADIUS_M, with the nearest one
+        ("score", np.float64),  # from 1 without a residual to 0 at the gate and beyond
+    ]
+)
 
 
 class Votes(NamedTuple):
@@ -46,11 +50,6 @@ class Votes(NamedTuple):
 
 
 @internal_kernel
-def _square(value: complex) -> float:
-    return value.real**2 + value.imag**2
-
-
-@internal_kernel
 def _is_same_kind(point: Record, other: Record) -> bool:
     """Return whether both are vehicles or neither is. Detectors confuse the other categories."""
     return bool((point.category == VEHICLE_CATEGORY) == (other.category == VEHICLE_CATEGORY))
@@ -60,7 +59,7 @@ def _is_same_kind(point: Record, other: Record) -> bool:
 def _is_similar(point: Record, other: Record, difference_m2_s2: float) -> bool:
     """Return whether the velocities, which differ by the root of the last, may be the same."""
     tolerance_m2_s2 = _SPEED_TOLERANCE_M_S**2 + point.velocity_m2_s2 + other.velocity_m2_s2
-    tolerance_m2_s2 += _SPEED_TOLERANCE_SHARE**2 * _square(other.velocity_m_s)
+    tolerance_m2_s2 += _SPEED_TOLERANCE_SHARE**2 * measure_square(other.velocity_m_s)
     return bool(not point.has_velocity or difference_m2_s2 < tolerance_m2_s2)
 
 
@@ -69,37 +68,70 @@ def _predict_position(other: Record, time_s: float) -> complex:
     return complex(other.position_m + other.velocity_m_s * (time_s - other.time_s))
 
 
+@internal_kernel
+def _match_point(
+    match: Record, point: Record, reference: RecordArray, rows: NDArray[np.int64]
+) -> None:
+    """Fill match from the rows of reference that are near point."""
+    best_cost = np.inf
+    match.row, match.residual_m, match.gate_m, match.crowd_size, match.score = -1, 1e3, 1, 1, 0
+    for row in rows:
+        other = reference[row]
+        residual_m = _predict_position(other, point.time_s) - point.position_m
+        cost = (
+            measure_square(residual_m) + _INTERVAL_COST_M2_S2 * (point.time_s - other.time_s) ** 2
+        )
+        if cost >= best_cost or not _is_same_kind(point, other):
+            continue
+        if _is_similar(point, other, measure_square(point.velocity_m_s - other.velocity_m_s)):
+            best_cost, match.row, match.residual_m = cost, row, residual_m
+    if match.row < 0:
+        return
+    best, own_count, near_count = reference[match.row], 0, 0
+    variance_m2 = point.variance_m2 + best.variance_m2
+    variance_m2 += (point.time_s - best.time_s) ** 2 * min(best.velocity_m2_s2, 1.0)
+    match.gate_m = np.sqrt(_MIN_GATE_M**2 + _GATE_FACTOR * variance_m2)
+    match.score = max(1 - measure_square(match.residual_m) / match.gate_m**2, 0.0)
+    for row in rows[: len(rows) * (match.score > 0)]:
+        offset_m = _predict_position(reference[row], point.time_s) - point.position_m
+        is_near = measure_square(offset_m) < _CROWD_RADIUS_M**2
+        near_count += is_near
+        own_count += is_near and reference[row].object_id == best.object_id
+    match.crowd_size = max(near_count, 1) / max(own_count, 1)
+
+
 @kernel
-def match_points(points: RecordArray, reference: RecordArray) -> Matches:
-    """Match points with reference, whose points must have velocities."""
-    count, start = len(points), 0
-    rows, residuals_m = np.full(count, -1), np.full(count, 1e3 + 0j)
-    gates_m, crowd_sizes, scores = np.ones(count), np.ones(count), np.zeros(count)
+def match_points(points: RecordArray, reference: RecordArray) -> RecordArray:
+    """Return the _MATCH_DTYPE of each point in reference, whose points must have velocities."""
+    matches, rows = np.empty(len(points), _MATCH_DTYPE), np.empty(len(reference), np.int64)
+    # The reference as four columns: x and y at the time of points[0], and their rates.
+    size, start, end = len(reference) + LANE_COUNT, 0, 0
+    columns = np.empty(4 * size, np.float32)
     for index, point in enumerate(points):
         while start < len(reference) and reference[start].time_s < point.time_s - _MATCH_WINDOW_S:
             start += 1
-        best_cost, end = np.inf, start
+        end, count, elapsed_s = max(start, end), 0, point.time_s - points[0].time_s
         while end < len(reference) and reference[end].time_s < point.time_s + _MATCH_WINDOW_S:
-            other, end = reference[end], end + 1
-            residual_m = _predict_position(other, point.time_s) - point.position_m
-            interval_s2 = (point.time_s - other.time_s) ** 2
-            cost = _square(residual_m) + _INTERVAL_COST_M2_S2 * interval_s2
-            if cost >= best_cost or not _is_same_kind(point, other):
-                continue
-            if _is_similar(point, other, _square(point.velocity_m_s - other.velocity_m_s)):
-                best_cost, rows[index], residuals_m[index] = cost, end - 1, residual_m
-                variance_m2 = point.variance_m2 + other.variance_m2
-                variance_m2 += interval_s2 * min(other.velocity_m2_s2, 1.0)
-                gates_m[index] = np.sqrt(_MIN_GATE_M**2 + _GATE_FACTOR * variance_m2)
-        own_count = near_count = 0
-        for other in reference[start : end if rows[index] >= 0 else start]:
-            offset_m = _predict_position(other, point.time_s) - point.position_m
-            is_near = _square(offset_m) < _CROWD_RADIUS_M**2
-            near_count += is_near
-            own_count += is_near and other.object_id == reference[rows[index]].object_id
-        crowd_sizes[index] = max(near_count, 1) / max(own_count, 1)
-        scores[index] = max(1 - _square(residuals_m[index]) / gates_m[index] ** 2, 0.0)
-    return Matches(rows, residuals_m, gates_m, crowd_sizes, scores)
+            position_m = _predict_position(reference[end], points[0].time_s)
+            columns[end], columns[end + size] = position_m.real, position_m.imag
+            columns[end + 2 * size] = reference[end].velocity_m_s.real
+            columns[end + 3 * size] = reference[end].velocity_m_s.imag
+            end += 1
+        for row in range(start, end, LANE_COUNT):
+            x_m = load_vector(columns, row) + load_vector(columns, row + 2 * size) * elapsed_s
+            y_m = (
+                load_vector(columns, row + size) + load_vector(columns, row + 3 * size) * elapsed_s
+            )
+            square_m2 = (x_m - point.position_m.real) ** 2 + (y_m - point.position_m.imag) ** 2
+            lanes = pack_mask((square_m2 < _MAX_RESIDUAL_M**2) & (row + get_lane_indices() < end))
+            while lanes:
+                rows[count], count, lanes = (
+                    row + find_lowest_bit(lanes),
+                    count + 1,
+                    lanes & lanes - 1,
+                )
+        _match_point(matches[index], point, reference, rows[:count])
+    return matches
 
 
 @kernel
@@ -112,16 +144,19 @@ def list_votes(points: RecordArray, reference: RecordArray, order: NDArray[np.in
     times_s, counts, count = reference["time_s"], np.zeros(2, np.int64), 0
     for index in order:
         point, first = points[index], count
-        kind, speed_m_s = int(point.category == VEHICLE_CATEGORY), abs(point.velocity_m_s)
+        kind, speed_m_s = (
+            int(point.category == VEHICLE_CATEGORY),
+            measure_length(point.velocity_m_s),
+        )
         for other in reference[np.searchsorted(times_s, point.time_s - _VOTE_WINDOW_S) :]:
             if other.time_s > point.time_s + _VOTE_WINDOW_S or counts[kind] == _MAX_PAIR_COUNT:
                 break
-            difference_m2_s2 = (speed_m_s - abs(other.velocity_m_s)) ** 2
+            difference_m2_s2 = (speed_m_s - measure_length(other.velocity_m_s)) ** 2
             if _is_same_kind(point, other) and _is_similar(point, other, difference_m2_s2):
                 turn = other.velocity_m_s * point.velocity_m_s.conjugate()
                 values[0, count] = point.position_m
                 values[1, count] = _predict_position(other, point.time_s)
-                values[2, count] = point.has_velocity * turn / (abs(turn) + 1e-9)
+                values[2, count] = point.has_velocity * turn * (1 / (measure_length(turn) + 1e-9))
                 count, counts[kind] = count + 1, counts[kind] + 1
         weights[first:count] = 1 / max(count - first, 1)
     return Votes(values[0, :count], values[1, :count], values[2, :count], weights[:count])
@@ -136,8 +171,8 @@ def list_lags(points: RecordArray, reference: RecordArray) -> NDArray[np.float64
             if other.time_s > point.time_s + _MAX_LAG_S or count == len(lags_s):
                 break
             offset_m, velocity_m_s = point.position_m - other.position_m, other.velocity_m_s
-            along_s = (offset_m * velocity_m_s.conjugate()).real / _square(velocity_m_s)
-            is_on_path = _square(offset_m - along_s * velocity_m_s) < 1.0
+            along_s = (offset_m * velocity_m_s.conjugate()).real / measure_square(velocity_m_s)
+            is_on_path = measure_square(offset_m - along_s * velocity_m_s) < 1.0
             if is_on_path and abs(along_s) < _VOTE_WINDOW_S and _is_same_kind(point, other):
                 lags_s[count], count = point.time_s - other.time_s - along_s, count + 1
     return lags_s[:count]
@@ -159,7 +194,7 @@ def vote_for_shifts(
         for pair, turn in enumerate(votes.turns):
             shift_m = votes.targets_m[pair] - rotation * votes.sources_m[pair]
             is_aligned = turn == 0 or (turn * rotation.conjugate()).real > _MIN_TURN_COSINE
-            if is_aligned and _square(shift_m) < (half_width - 2) ** 2:
+            if is_aligned and measure_square(shift_m) < (half_width - 2) ** 2:
                 cell = int(shift_m.real + half_width) * _GRID_WIDTH + int(shift_m.imag + half_width)
                 cells[count], count = cell, count + 1
                 for corner in (cell, cell + 1, cell + _GRID_WIDTH, cell + _GRID_WIDTH + 1):
@@ -172,21 +207,3 @@ def vote_for_shifts(
                     shifts_m[index] = complex(x_m - half_width, y_m - half_width)
                 grid[corner] = 0.0
     return shifts_m, scores
-
-
-@kernel
-def find_bearing_bins(offsets_m: NDArray[np.complex128]) -> NDArray[np.int64]:
-    """Return find_bearing_bin of each offset."""
-    bins = np.empty(len(offsets_m), np.int64)
-    for index, offset_m in enumerate(offsets_m):
-        bins[index] = find_bearing_bin(offset_m.real, offset_m.imag)
-    return bins
-
-
-def compile_point_kernels() -> None:
-    """Compile or load the kernels, which would otherwise delay a frame at the first search."""
-    points, rotations = np.zeros(0, POINT_DTYPE), np.zeros(0, np.complex128)
-    match_points(points, points)
-    list_lags(points, points)
-    vote_for_shifts(list_votes(points, points, np.zeros(0, np.int64)), rotations)
-    find_bearing_bins(rotations)

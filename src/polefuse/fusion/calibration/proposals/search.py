@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from polefuse.fusion.calibration.matching import measure_length, measure_square
 from polefuse.fusion.calibration.proposals.point_kernels import (
     Votes,
     list_lags,
@@ -18,11 +19,12 @@ from polefuse.fusion.calibration.proposals.point_kernels import (
     match_points,
     vote_for_shifts,
 )
-from polefuse.fusion.calibration.proposals.views import Pose, View
+from polefuse.fusion.calibration.proposals.views import Pose, View, transform_points
 from polefuse.fusion.slots import RecordArray
+from polefuse.jit import kernel
 
 
-class Fault(enum.Enum):
+class Fault(enum.IntEnum):
     """How a candidate differs from the pose at which its search started."""
 
     NONE = enum.auto()
@@ -60,7 +62,7 @@ _GOOD_SCORE: Final = 0.4
 _MIN_GAIN: Final = 2.0
 _MIN_MATCH_COUNT: Final = 4
 _ROTATIONS: Final = np.exp(1j * np.radians(np.arange(-180, 180, 3)))
-_ROTATION_STEP_COUNT: Final = 4
+_ROTATION_STEP_COUNT: Final = 2
 _RIGID_CANDIDATE_COUNT: Final = 3
 _IDENTITY: Final = np.ones(1, np.complex128)
 # Logarithms of complex factors are voted for as displacements at this range.
@@ -70,34 +72,41 @@ _MIN_LAG_S: Final = 0.1
 _LAG_POINT_COUNT: Final = 128
 
 
-def _score_pose(pose: Pose, points: RecordArray, tracks: RecordArray) -> float:
-    matches = match_points(pose.transform_points(points), tracks)
-    return float((matches.scores / matches.crowd_sizes).sum())
-
-
-def _fit_pose(fault: Fault, pose: Pose, points: RecordArray, tracks: RecordArray) -> Pose:
-    """Refine the parameters of pose that fault changes."""
-    for gate_factor in _GATE_FACTORS * (fault is not Fault.NONE):
-        moved = pose.transform_points(points)
-        matches = match_points(moved, tracks)
-        rows = np.flatnonzero(abs(matches.residuals_m) < gate_factor * matches.gates_m)
-        if len(rows) < _MIN_MATCH_COUNT:
-            break
-        residuals_m, levers_m = matches.residuals_m[rows], moved["position_m"][rows] - pose.origin_m
-        if fault is Fault.LATENCY:
-            velocities_m_s = tracks["velocity_m_s"][matches.rows[rows]]
-            lag_s = np.vdot(velocities_m_s, residuals_m) / np.vdot(velocities_m_s, velocities_m_s)
-            pose = pose._replace(latency_s=pose.latency_s + float(lag_s.real))
-            continue
-        is_shifted = fault in (Fault.SHIFT, Fault.TURN_AND_SHIFT)
-        pivot_m, shift_m = is_shifted * levers_m.mean(), is_shifted * residuals_m.mean()
-        levers_m -= pivot_m
-        factor = 1 + np.vdot(levers_m, residuals_m - shift_m) / (np.vdot(levers_m, levers_m) + 1)
-        factor = abs(factor) if fault is Fault.RANGE_SCALE else factor / abs(factor)
-        factor = 1 if fault is Fault.SHIFT else factor
-        origin_m = complex(pose.origin_m + shift_m + (1 - factor) * pivot_m)
-        pose = pose._replace(origin_m=origin_m, factor=complex(factor * pose.factor))
-    return pose
+@kernel
+def fit_pose(
+    fault: int, pose: Pose, points: RecordArray, tracks: RecordArray
+) -> tuple[Pose, float]:
+    """Refine the parameters of pose that a Fault changes. Return it and its score."""
+    step = len(_GATE_FACTORS) * (fault == Fault.NONE.value)
+    while True:
+        moved = transform_points(points, pose, False)
+        gate_factor = _GATE_FACTORS[min(step, len(_GATE_FACTORS) - 1)]
+        count, score, travel, speed_sum, inertia = 0, 0.0, 0.0, 0.0, 1.0
+        pivot_m = shift_m = moment = 0j
+        for index, match in enumerate(match_points(moved, tracks)):
+            score += match.score / match.crowd_size
+            if measure_square(match.residual_m) < (gate_factor * match.gate_m) ** 2:
+                lever_m = moved[index].position_m - pose.origin_m
+                velocity_m_s = tracks[match.row].velocity_m_s
+                count, pivot_m, shift_m = count + 1, pivot_m + lever_m, shift_m + match.residual_m
+                moment += lever_m.conjugate() * match.residual_m
+                inertia += measure_square(lever_m)
+                travel += (velocity_m_s.conjugate() * match.residual_m).real
+                speed_sum += measure_square(velocity_m_s)
+        if step == len(_GATE_FACTORS) or count < _MIN_MATCH_COUNT:
+            return pose, score
+        share = (fault == Fault.SHIFT.value or fault == Fault.TURN_AND_SHIFT.value) / count
+        pivot_m, shift_m, lag_s = share * pivot_m, share * shift_m, 0.0
+        moment -= count * pivot_m.conjugate() * shift_m
+        factor = 1 + moment * (1 / (inertia - count * measure_square(pivot_m)))
+        if fault == Fault.LATENCY.value or fault == Fault.SHIFT.value:
+            factor, lag_s = 1 + 0j, travel / speed_sum * (fault == Fault.LATENCY.value)
+        elif fault == Fault.RANGE_SCALE.value:
+            factor = complex(measure_length(factor))
+        else:
+            factor *= 1 / measure_length(factor)
+        origin_m, step = pose.origin_m + shift_m + (1 - factor) * pivot_m, step + 1
+        pose = Pose(origin_m, factor * pose.factor, pose.latency_s + lag_s, pose.is_mirrored)
 
 
 def _vote_for_lag(points: RecordArray, tracks: RecordArray) -> float:
@@ -124,13 +133,14 @@ def _vote_for_factor(votes: Votes, fault: Fault) -> complex:
 
 
 def _list_guesses(
-    start: Pose, points: RecordArray, tracks: RecordArray, is_withdrawal: bool
+    start: Pose, points: RecordArray, tracks: RecordArray, is_withdrawal: bool, is_local: bool
 ) -> Iterator[tuple[Fault, Pose] | None]:
-    """Yield the pose that the votes give for each fault, and None after a step without one."""
-    moved = start.transform_points(points)
+    """Yield the pose that the votes give for each fault, and None at the end of a step."""
+    moved = transform_points(points, start, False)
     if is_withdrawal:
         yield Fault.NONE, start
     yield Fault.LATENCY, start._replace(latency_s=start.latency_s + _vote_for_lag(moved, tracks))
+    yield (Fault.LATENCY, start) if is_local else None  # A small one leaves no unmatched points.
     # A fixed permutation spreads the limited number of votes over the whole period.
     order = (np.arange(len(points)) * 0.618 % 1).argsort()
     votes = list_votes(moved, tracks, order)
@@ -138,19 +148,23 @@ def _list_guesses(
     votes.targets_m[:] -= start.origin_m
     shift_m = complex(vote_for_shifts(votes, _IDENTITY)[0][0])
     yield Fault.SHIFT, start._replace(origin_m=start.origin_m + shift_m)
-    for fault in (Fault.TURN, Fault.RANGE_SCALE):
-        yield fault, start._replace(factor=_vote_for_factor(votes, fault) * start.factor)
+    yield Fault.TURN, start._replace(factor=_vote_for_factor(votes, Fault.TURN) * start.factor)
+    if is_local:  # A turn and a shift can nearly cancel where the views overlap.
+        yield Fault.TURN_AND_SHIFT, start
+        return
+    factor = _vote_for_factor(votes, Fault.RANGE_SCALE) * start.factor
+    yield Fault.RANGE_SCALE, start._replace(factor=factor)
     factor = _vote_for_factor(votes, Fault.MIRROR) * start.factor.conjugate()
     yield Fault.MIRROR, start._replace(factor=factor, is_mirrored=True)
     results = []
     for rotations in np.split(_ROTATIONS, _ROTATION_STEP_COUNT):
-        results.append(vote_for_shifts(votes, rotations))
         yield None
+        results.append(vote_for_shifts(votes, rotations))
     shifts_m, scores = map(np.concatenate, zip(*results, strict=True))
     scores *= (scores >= np.roll(scores, 1)) & (scores > np.roll(scores, -1))
     for index in (-scores).argsort(kind="stable")[:_RIGID_CANDIDATE_COUNT]:
         origin_m, factor = start.origin_m + shifts_m[index], start.factor * _ROTATIONS[index]
-        yield Fault.TURN_AND_SHIFT, Pose(complex(origin_m), complex(factor), start.latency_s)
+        yield Fault.TURN_AND_SHIFT, start._replace(origin_m=origin_m, factor=factor)
 
 
 def search_poses(
@@ -161,21 +175,19 @@ def search_poses(
     A local search is for a pole that still matches partly. It is fitted to all recent points
     instead of the unmatched ones, and ends before the rare faults.
     """
-    is_matched = match_points(view.pose.transform_points(view.points), tracks).scores > _GOOD_SCORE
-    fitted = unmatched = view.points.compress(~is_matched)[-_MAX_POINT_COUNT:]
+    points, times_s = view.points, view.points["time_s"]
     if is_local:
-        times_s = view.points["time_s"]
-        count = int(np.count_nonzero(times_s > times_s[-1] - _LOCAL_PERIOD_S))
-        fitted = view.points[-min(max(count, _MIN_LOCAL_COUNT), _MAX_POINT_COUNT) :]
-        unmatched = unmatched.compress(unmatched["time_s"] >= fitted["time_s"][0])
-    candidates, current_score = [], _score_pose(view.pose, fitted, tracks)
-    for guess in _list_guesses(start, unmatched, tracks, start != view.pose):
-        if guess:
-            if is_local and guess[0] is Fault.RANGE_SCALE:
-                break
-            pose = _fit_pose(*guess, fitted, tracks)
-            gain = _score_pose(pose, fitted, tracks) - current_score
-            if gain > _MIN_GAIN:
-                candidates.append(Candidate(guess[0], pose, _SCORE_FACTORS[guess[0]] * gain))
-        yield
+        count = len(points) - int(times_s.searchsorted(times_s[-1] - _LOCAL_PERIOD_S))
+        points = points[-min(max(count, _MIN_LOCAL_COUNT), _MAX_POINT_COUNT) :]
+    scores = match_points(transform_points(points, view.pose, False), tracks)["score"]
+    unmatched = points.compress(scores <= _GOOD_SCORE)[-_MAX_POINT_COUNT:]
+    fitted, candidates = points if is_local else unmatched, []
+    current_score = fit_pose(int(Fault.NONE), view.pose, fitted, tracks)[1]
+    for guess in _list_guesses(start, unmatched, tracks, start != view.pose, is_local):
+        if not guess:
+            yield
+            continue
+        pose, score = fit_pose(int(guess[0]), guess[1], fitted, tracks)
+        if (gain := score - current_score) > _MIN_GAIN:
+            candidates.append(Candidate(guess[0], pose, _SCORE_FACTORS[guess[0]] * gain))
     return candidates

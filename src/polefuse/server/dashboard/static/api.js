@@ -93,9 +93,13 @@ export class ApiClient {
   }
 
   /** Return the saved results of firstFrame to lastFrame from the first replica that has them. */
-  async fetchHistory(intersection, firstFrame, lastFrame, signal) {
-    const query = `first_frame=${firstFrame}&last_frame=${lastFrame}`;
-    const path = `/v1/intersections/${intersection.id}/history?${query}`;
+  fetchHistory(intersection, firstFrame, lastFrame, signal) {
+    return this.fetchFromReplicas(intersection, `history?first_frame=${firstFrame}&last_frame=${lastFrame}`, signal);
+  }
+
+  /** Return the values of the intersection's resource from the first replica that has them. */
+  async fetchFromReplicas(intersection, resource, signal) {
+    const path = `/v1/intersections/${intersection.id}/${resource}`;
     const isSlow = (url) => performance.now() - this.#slowTimesMs.get(url) < SLOW_REPLICA_HOLD_MS;
     // Reverse priority order keeps reads off the replica that fuses.
     const urls = intersection.sector.replicas.map(({ url }) => url).reverse()

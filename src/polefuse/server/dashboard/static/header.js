@@ -41,19 +41,21 @@ export function renderSummary(ranking, latencyCounts, pollers, faultyPoleCount) 
 
 export function renderBanner(pollers, token) {
   const unreachable = pollers.filter((poller) => poller.connection === "unreachable");
+  const stale = pollers.filter((poller) => poller.connection === "stale");
   const connected = pollers.find((poller) => poller.connection === "connected");
   const isDisconnected = unreachable.length === pollers.length;
-  const names = unreachable.length > MAX_NAMED_NODE_COUNT
-    ? formatCount(unreachable.length, "node")
-    : unreachable.map((poller) => poller.node.name).join(", ");
+  const describeNodes = ([label, items]) => `${label}: ${items.length > MAX_NAMED_NODE_COUNT
+    ? formatCount(items.length, "node")
+    : items.map((poller) => poller.node.name).join(", ")}.`;
+  const groups = [["Unreachable", unreachable], ["Not responding", stale]].filter(([, items]) => items.length);
   const banner = getElement("banner");
-  banner.hidden = !unreachable.length;
+  banner.hidden = !groups.length;
   banner.dataset.state = isDisconnected ? "offline" : "abstain";
   const button = getElement("switch-node");
-  button.hidden = !connected || !unreachable.some(({ node }) => node.urls.includes(location.origin));
+  button.hidden = !connected || ![...unreachable, ...stale].some(({ node }) => node.urls.includes(location.origin));
   setText("banner-text", isDisconnected
     ? "Connection lost: no node is reachable. Retrying."
-    : `Unreachable: ${names}.` +
+    : groups.map(describeNodes).join(" ") +
       (button.hidden ? "" : " This page uses the other nodes, but its address cannot be reloaded."));
   if (button.hidden) return;
   setText("switch-node", `Open on ${connected.node.name}`);

@@ -7,6 +7,7 @@ import { subscribeToResults } from "./live_stream.js";
 import { RoadLayer } from "./road_layer.js";
 import { LIVE_FRAME_COUNT, summarizeResult } from "./timeline.js";
 
+const RANGE_MARGIN_M = 1;
 const STALE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 3000;
 const SCAN_FRAME_COUNT = 600;
@@ -23,12 +24,17 @@ export class IntersectionFeed {
   summaries = new Map();
   hazardLog = new HazardLog();
   roadLayer = new RoadLayer();
+  /** Whether the scene shows only the default range of an intersection with a longer one. */
+  isZoomedIn = false;
   scanError = null;
   /** The first and last frame whose hazards are read: up to the live ones, and around an older frame. */
   liveRange = null;
   #savedRange = null;
   #scanCount = 0;
   #lostFrames = new Set();
+  /** The answers about the intersection's poles, each for a range of frames. */
+  #layouts = [];
+  #isFetchingLayout = false;
   /** The first and last frame of each range that a scan has left to #readDeferredRanges. */
   #deferredRanges = [];
   /** The sector's newest decided frame when performance.now() was 0, extrapolated from its status. */
@@ -44,6 +50,23 @@ export class IntersectionFeed {
   constructor(api, intersection, firstRetainedFrame, handleChange) {
     Object.assign(this, { api, intersection, firstRetainedFrame, handleChange });
     this.updateSubscription();
+    this.updateRange();
+  }
+
+  /** Size the scene for the intersection's range_m, from the first replica that answers. */
+  async updateRange() {
+    for (const { url } of this.intersection.sector.replicas) {
+      const lines = [];
+      try {
+        await this.api.readLines(`${url}/v1/intersections/${this.intersection.id}/map`,
+          (line) => lines.push(line), this.#lifetime.signal);
+      } catch {
+        continue;
+      }
+      const radiusM = JSON.parse(lines.join("")).polefuse.range_m + RANGE_MARGIN_M;
+      if (radiusM !== this.roadLayer.radiusM) this.roadLayer = new RoadLayer(radiusM);
+      return;
+    }
   }
 
   get silenceMs() {
@@ -133,6 +156,25 @@ export class IntersectionFeed {
     const results = await this.api.fetchHistory(this.intersection, first, last, this.#lifetime.signal);
     for (const result of results) this.#recordResult(result, null);
     return results;
+  }
+
+  /** Return the intersection as it was in frame: null if no replica knows, undefined while loading. */
+  findLayout(frame) {
+    const layout = this.#layouts.find((item) => item.first_frame <= frame && frame < item.stop_frame);
+    if (!layout && !this.#isFetchingLayout) this.#fetchLayout(frame);
+    return layout?.intersection;
+  }
+
+  async #fetchLayout(frame) {
+    this.#isFetchingLayout = true;
+    try {
+      const resource = `layouts/${frame}`;
+      this.#layouts.push(...await this.api.fetchFromReplicas(this.intersection, resource, this.#lifetime.signal));
+    } catch {
+      await sleepFor(RETRY_INTERVAL_MS);
+    }
+    this.#isFetchingLayout = false;
+    if (!this.#lifetime.signal.aborted) this.handleChange();
   }
 
   /** Make scannedRange contain savedFrame or, if that is undefined, the newest frame. */

@@ -36,6 +36,10 @@ export class IntersectionView {
   constructor(api) {
     this.api = api;
     renderClassLegend();
+    getElement("scene").addEventListener("click", () => {
+      this.feed.isZoomedIn = !this.feed.isZoomedIn;
+      this.#requestRender();
+    });
     setInterval(() => this.feed.isStale && this.#requestRender(), STALENESS_CHECK_INTERVAL_MS);
   }
 
@@ -50,6 +54,7 @@ export class IntersectionView {
     if (this.feed?.intersection.id === intersection.id) {
       this.feed.intersection = intersection;
       this.feed.updateSubscription();
+      this.feed.updateRange();
       return;
     }
     this.feed?.close();
@@ -115,9 +120,12 @@ export class IntersectionView {
     const result = notice ? null : outcome;
     this.#timeline = playback ? buildSavedTimeline(playback) : buildLiveTimeline(feed);
     renderOverlay(notice);
-    drawScene(getElement("scene"), feed, result);
+    const layout = playback && outcome ? feed.findLayout(outcome.frame) : undefined;
+    const intersection = layout ?? feed.intersection;
+    getElement("layout-notice").hidden = layout !== null;
+    drawScene(getElement("scene"), { intersection, roadLayer: feed.roadLayer, isZoomedIn: feed.isZoomedIn }, result);
     drawTimeline(getElement("timeline"), this.#timeline);
-    renderPoles(this.#site, feed.intersection, notice?.state === "abstain" ? outcome : result, playback ? new Map() : this.#poleFaults);
+    renderPoles(this.#site, intersection, notice?.state === "abstain" ? outcome : result, playback ? new Map() : this.#poleFaults);
     renderHazards(feed, outcome?.frame);
     getElement("frame-facts").replaceChildren(...(result ? listFrameFacts(result) : []).flatMap(
       ([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));

@@ -11,12 +11,13 @@ const PATH_HALF_DURATION_S = 0.3;
 const PATH_OPACITY = 0.2;
 
 export class RoadLayer {
-  /** Covers PUBLISHED_RADIUS_M on each side of the centre, with north at the top. */
+  /** Covers radiusM on each side of the centre, with north at the top. */
   canvas = document.createElement("canvas");
   #context = this.canvas.getContext("2d");
 
-  constructor() {
-    const centrePx = PUBLISHED_RADIUS_M * PIXELS_PER_M;
+  constructor(radiusM = PUBLISHED_RADIUS_M) {
+    this.radiusM = radiusM;
+    const centrePx = radiusM * PIXELS_PER_M;
     this.canvas.width = this.canvas.height = 2 * centrePx;
     this.#context.setTransform(PIXELS_PER_M, 0, 0, -PIXELS_PER_M, centrePx, centrePx);
     Object.assign(this.#context, { strokeStyle: getColor("road"), globalAlpha: PATH_OPACITY, lineCap: "round" });

@@ -11,6 +11,7 @@ import { drawUnobservedArea, mapImpairments } from "./unobserved_area.js";
 export const CONFIDENT_SCORE = 0.5;
 const MIN_DRAWN_HAZARD_SCORE = 0.2;
 const RING_SPACING_M = 20;
+const WIDE_RING_SPACING_M = 50;
 const VELOCITY_HORIZON_S = 0.7;
 const ELLIPSE_SIGMA_COUNT = 2;
 const MIN_OBJECT_SIZE_PX = 7;
@@ -19,17 +20,18 @@ const MIN_OBJECT_SIZE_PX = 7;
 const projectObject = (object, scale, timeS = 0) =>
   [(object.x_m + object.vx_m_s * timeS) * scale, -(object.y_m + object.vy_m_s * timeS) * scale];
 
-function drawBackground(context, roadLayer, scale) {
-  const radius = PUBLISHED_RADIUS_M * scale;
+function drawBackground(context, roadLayer, radiusM, scale) {
+  const [radius, layerRadius] = [radiusM * scale, roadLayer.radiusM * scale];
+  const spacingM = radiusM > 5 * RING_SPACING_M ? WIDE_RING_SPACING_M : RING_SPACING_M;
   context.save();
   traceCircle(context, 0, 0, radius);
   context.fillStyle = getColor("panel");
   context.fill();
   context.clip();
-  context.drawImage(roadLayer.canvas, -radius, -radius, 2 * radius, 2 * radius);
+  context.drawImage(roadLayer.canvas, -layerRadius, -layerRadius, 2 * layerRadius, 2 * layerRadius);
   context.restore();
   context.strokeStyle = getColor("line");
-  for (let ringM = RING_SPACING_M; ringM <= PUBLISHED_RADIUS_M; ringM += RING_SPACING_M) {
+  for (let ringM = spacingM; ringM <= radiusM; ringM += spacingM) {
     traceCircle(context, 0, 0, ringM * scale);
     context.stroke();
     const offset = ringM * scale * Math.SQRT1_2 + 6;
@@ -135,14 +137,18 @@ export function renderClassLegend() {
 }
 
 /** Without a result the canvas stays blank, because a background alone would be an empty road. */
-export function drawScene(canvas, { intersection, roadLayer }, result) {
+export function drawScene(canvas, { intersection, roadLayer, isZoomedIn }, result) {
   const { context, width, height } = prepareCanvas(canvas);
   if (!result) return;
   drawText(context, "↑ N", width - 14, 18, "muted", "right");
-  const scale = Math.min(width, height) / (2.04 * PUBLISHED_RADIUS_M);
+  if (roadLayer.radiusM > PUBLISHED_RADIUS_M) {
+    drawText(context, `Click to zoom ${isZoomedIn ? "out" : "in"}`, width - 14, 36, "muted", "right");
+  }
+  const radiusM = isZoomedIn ? PUBLISHED_RADIUS_M : roadLayer.radiusM;
+  const scale = Math.min(width, height) / (2.04 * radiusM);
   context.translate(width / 2, height / 2);
-  drawBackground(context, roadLayer, scale);
-  drawUnobservedArea(context, result, scale);
+  drawBackground(context, roadLayer, radiusM, scale);
+  drawUnobservedArea(context, result, radiusM, scale);
   drawPoles(context, intersection, result, scale);
   for (const object of result.objects) drawObject(context, object, scale);
   for (const hazard of result.hazards) drawHazard(context, hazard, result.objects, scale);

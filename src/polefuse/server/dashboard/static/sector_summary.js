@@ -6,7 +6,7 @@ const POLE_FAULTS = [
   "doubtful", "silent", "blind", "frozen", "misaligned", "stale", "inconsistent", "wrong_bundle",
 ];
 
-/** Return, by sector ID, the newest and oldest status of each reachable replica. */
+/** Return, by shard ID, the newest and oldest status of each reachable replica. */
 function collectReplicas(pollers) {
   const replicas = new Map();
   for (const poller of pollers.filter((item) => item.newest)) {
@@ -21,17 +21,20 @@ function collectReplicas(pollers) {
 }
 
 /** Return the wire bytes per frame, or null if no reachable replica proposed a frame. */
-function computeUplink(replicas, current) {
-  const sumIncrease = (name) => sumValues(
-    replicas.map(({ newest, oldest }) => newest.state.counters[name] - oldest.state.counters[name]));
-  const frameCount = sumIncrease("proposed_frame_count");
-  if (frameCount <= 0) return null;
+function computeUplink({ id: sectorId, intersections }, replicas, current) {
+  const getShard = ({ state }) => state;
+  const getUplink = ({ state }) =>
+    (state.uplinks.length > 1 ? state.uplinks.find(({ sector }) => sector === sectorId) : state);
+  const sumIncrease = (name, getSource = getUplink) => sumValues(replicas.map(({ newest, oldest }) =>
+    (getSource(newest)?.counters[name] - getSource(oldest)?.counters[name]) || 0));
+  const frameCount = sumIncrease("proposed_frame_count", getShard);
+  if (frameCount <= 0 || !intersections.length || !getUplink(current.newest)) return null;
   return {
-    used: current.newest.state.granted_bytes,  // with hellos, as `polefuse status` counts it
+    used: getUplink(current.newest).granted_bytes,  // with hellos, as `polefuse status` counts it
     granted: sumIncrease("granted_bytes") / frameCount,
     arrived: sumIncrease("arrived_bytes") / frameCount,
     late: sumIncrease("late_bytes") / frameCount,
-    budget: current.newest.state.budget_bytes,
+    budget: getUplink(current.newest).budget_bytes,
   };
 }
 
@@ -41,7 +44,7 @@ function computeLateFraction(histograms) {
   return fractions.length ? 1 - Math.max(...fractions) : 0;
 }
 
-function collectPoleFaults(replicas) {
+function collectPoleFaults(sector, replicas) {
   const states = replicas.map(({ newest }) => newest.state);
   const faults = new Map(POLE_FAULTS.flatMap((fault) =>
     states.flatMap((state) => state[`${fault}_poles`].map((id) => [id, fault]))));
@@ -49,7 +52,8 @@ function collectPoleFaults(replicas) {
   for (const id of states.flatMap((state) => Object.keys(state.incompatible_poles).map(Number))) {
     if (faults.get(id) === "silent") faults.set(id, "incompatible");
   }
-  return faults;
+  const poleIds = new Set(sector.intersections.flatMap(({ poles }) => poles.map(({ id }) => id)));
+  return new Map([...faults].filter(([id]) => poleIds.has(id)));
 }
 
 function summarizeSector(sector, replicas) {
@@ -69,14 +73,14 @@ function summarizeSector(sector, replicas) {
     firstRetainedFrame: (current ?? replicas[0])?.newest.state.replica.first_retained_frame,
     // The statuses are of different instants, so two of them can each claim the sector.
     primaryNode: current?.newest.state.replica.owner_node,
-    uplink: computeUplink(sources, current),
+    uplink: computeUplink(sector, sources, current),
     lateFraction: computeLateFraction(histograms),
-    poleFaults: collectPoleFaults(readyReplicas),
+    poleFaults: collectPoleFaults(sector, readyReplicas),
     latencyCounts: sumHistograms(histograms),
   };
 }
 
 export function summarizeSectors(site, pollers) {
   const replicas = collectReplicas(pollers);
-  return site.sectors.map((sector) => summarizeSector(sector, replicas.get(sector.id) ?? []));
+  return site.sectors.map((sector) => summarizeSector(sector, replicas.get(sector.shard ?? sector.id) ?? []));
 }

@@ -1,9 +1,8 @@
 // The part of the scene in which a result may lack road users.
 
 import { getColor, traceCircle } from "./canvas.js";
-import { PUBLISHED_RADIUS_M } from "./constants.js";
 
-const WHOLE_AREA = [[-PUBLISHED_RADIUS_M, -PUBLISHED_RADIUS_M, PUBLISHED_RADIUS_M, PUBLISHED_RADIUS_M]];
+const WHOLE_AREA = [[-250, -250, 250, 250]];
 const HATCH_SPACING_PX = 9;
 
 /** An incomplete result that an older version saved has no area, so all of it counts. */
@@ -13,9 +12,9 @@ function getUnobservedArea({ unobserved_area_m: area, is_incomplete: isIncomplet
 }
 
 /** slope is 1 or -1, so that an area that hides both kinds of road user is cross-hatched. */
-function drawHatching(context, rectangles, scale, slope, opacity) {
+function drawHatching(context, rectangles, radiusM, scale, slope, opacity) {
   if (!rectangles.length) return;
-  const radius = PUBLISHED_RADIUS_M * scale;
+  const radius = radiusM * scale;
   context.save();
   traceCircle(context, 0, 0, radius);
   context.clip();
@@ -34,10 +33,10 @@ function drawHatching(context, rectangles, scale, slope, opacity) {
   context.restore();
 }
 
-export function drawUnobservedArea(context, result, scale) {
+export function drawUnobservedArea(context, result, radiusM, scale) {
   const { vehicles, pedestrians } = getUnobservedArea(result);
-  drawHatching(context, pedestrians, scale, -1, 0.22);
-  drawHatching(context, vehicles, scale, 1, 0.5);
+  drawHatching(context, pedestrians, radiusM, scale, -1, 0.22);
+  drawHatching(context, vehicles, radiusM, scale, 1, 0.5);
 }
 
 /** Return, by pole ID, why result lacks or doubts that pole. */

@@ -25,6 +25,7 @@ from polefuse.simulation.world.sensors.clutter import CLASS_DIAGONALS_M
 from polefuse.simulation.world.sensors.model import SensorModel
 from polefuse.simulation.world.sensors.noise import derive_frame_key
 from polefuse.simulation.world.sensors.sources import (
+    ADVANCE_CAMERA_ZOOM,
     MAX_CANDIDATES_PER_SOURCE,
     MICROPHONE_BAND_COUNT,
     get_camera_range,
@@ -49,6 +50,7 @@ _RADAR_BEARING_SIGMA_RAD = math.radians(1.5)
 _RADIAL_SPEED_SIGMA_M_S = 0.2
 _RADAR_OBJECTNESS_SEPARATION = 0.5
 _RADAR_CLASS_SEPARATION = 0.7
+_ADVANCE_RADAR_BEARING_SIGMA_RAD = math.radians(0.5)
 
 _MICROPHONE_DETECTION = 0.9
 _MICROPHONE_BEARING_SIGMA_RAD = math.radians(8)
@@ -112,7 +114,9 @@ def _detect_source(candidate: Record, source: Record, noise: Record, model: Sens
     if source.object_id == NO_OBJECT:
         return
     if source.in_camera_field:
-        falloff = 1 - (source.x_m**2 + source.y_m**2) / get_camera_range(source.object_class) ** 2
+        range_m = get_camera_range(source.object_class)
+        range_m *= ADVANCE_CAMERA_ZOOM if source.in_advance_field and model.advance_camera else 1.0
+        falloff = 1 - (source.x_m**2 + source.y_m**2) / range_m**2
         probability = _CAMERA_PEAK_DETECTION * source.visible_fraction * falloff
         probability *= model.camera_detection_factor
         candidate.has_camera = _is_detected(noise.camera.detection, probability)
@@ -198,7 +202,7 @@ def _measure_position(
         candidate,
         _CAMERA_BEARING_SIGMA_RAD,
         camera_scale * _mix_noise(model, noise.camera.bearing, fixed_noise[_CAMERA_BEARING]),
-        _RADAR_BEARING_SIGMA_RAD,
+        _ADVANCE_RADAR_BEARING_SIGMA_RAD if source.in_advance_field else _RADAR_BEARING_SIGMA_RAD,
         radar_scale * _mix_noise(model, noise.radar.bearing, fixed_noise[_RADAR_BEARING]),
     )
     candidate.x_m, candidate.y_m = rotate_vector(range_m, 0.0, bearing_rad)

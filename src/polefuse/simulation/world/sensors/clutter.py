@@ -26,7 +26,12 @@ from polefuse.simulation.world.random_numbers import (
 )
 from polefuse.simulation.world.sensors.model import SensorModel
 from polefuse.simulation.world.sensors.state import (
+    ADVANCE_FALSE_CANDIDATE_COUNT,
+    ADVANCE_RADAR_BEARING_RAD,
+    ADVANCE_RADAR_HALF_FIELD_RAD,
+    ADVANCE_RADAR_RANGE_M,
     CAMERA_FALSE_CANDIDATE_COUNT,
+    FIRST_ADVANCE_FALSE_KEY,
     FIRST_FALSE_PEDESTRIAN_KEY,
     FIRST_GHOST_KEY,
     KEY_RANGE,
@@ -89,6 +94,7 @@ def _initialize_clutter(source: Record, object_class: int, key: int, model: Sens
     """Make source a stationary false target, whose size key draws like a real object's."""
     source.object_id, source.object_class, source.candidate_count = NO_OBJECT, object_class, 1
     source.is_sound, source.is_moving, source.radial_speed_m_s = False, False, 0.0
+    source.in_advance_field = False
     source.length_m, source.width_m, _ = draw_box_size(object_class, key, model.length_variation)
     source.visible_fraction, source.strength = 1.0, CLASS_DIAGONALS_M[object_class]
 
@@ -145,6 +151,26 @@ def list_false_candidates(sources: RecordArray, pole: Record, model: SensorModel
     count = extra_count + CAMERA_FALSE_CANDIDATE_COUNT + model.radar_false_candidates
     for row in range(count):
         _describe_false_candidate(sources[row], pole, model, row - extra_count, step)
+    return count
+
+
+@internal_kernel
+def list_advance_false_candidates(
+    sources: RecordArray, pole: Record, model: SensorModel, step: int
+) -> int:
+    """Write the false candidates in the beam of pole's advance radar; return their count."""
+    count = ADVANCE_FALSE_CANDIDATE_COUNT * model.advance_radar
+    for index in range(count):
+        lifetime_s = _EXTRA_LIFETIME_S if index % 2 else _SHORT_LIFETIME_S
+        period = (step + 7 * index) // int(lifetime_s * FRAMES_PER_SECOND)
+        source, source_key = sources[index], FIRST_ADVANCE_FALSE_KEY + (index << 32) + period
+        key = derive_key(pole.key, source_key)
+        _initialize_clutter(source, int(draw_uniform(key, 3) * CLASS_COUNT), key, model)
+        range_m = ADVANCE_RADAR_RANGE_M * math.sqrt(draw_uniform(key, 4))
+        offset_rad = ADVANCE_RADAR_HALF_FIELD_RAD * (2 * draw_uniform(key, 5) - 1)
+        source.x_m, source.y_m = rotate_vector(range_m, 0.0, ADVANCE_RADAR_BEARING_RAD + offset_rad)
+        source.key, source.heading_rad = source_key, 0.0
+        source.in_radar_field, source.in_advance_field, source.in_camera_field = True, True, False
     return count
 
 

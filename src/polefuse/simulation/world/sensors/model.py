@@ -24,6 +24,8 @@ class SensorModel(NamedTuple):
     camera_detection_factor: float = 1.0
     camera_separation_factor: float = 1.0
     radar_detection_factor: float = 1.0
+    advance_radar: bool = False  # on each pole, along one leg; see state.py
+    advance_camera: bool = False  # with a long lens, beside that radar
     # Errors
     noise_scale: float = 1.0  # of every range and bearing sigma
     motion_noise_scale: float = 1.0  # of the heading and radial speed sigmas

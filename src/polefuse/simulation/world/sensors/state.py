@@ -10,6 +10,11 @@ from polefuse.simulation.world.objects import Record, wrap_angle
 from polefuse.simulation.world.sensors.model import MAX_RADAR_FALSE_CANDIDATES, SensorModel
 
 RADAR_HALF_FIELD_RAD = math.radians(60)
+# An advance radar has a narrow beam. From the far right corner, it faces one leg's inbound lanes.
+ADVANCE_RADAR_RANGE_M = 210.0
+ADVANCE_RADAR_BEARING_RAD = math.radians(42)  # anticlockwise from the pole's heading
+ADVANCE_RADAR_HALF_FIELD_RAD = math.radians(15)
+ADVANCE_FALSE_CANDIDATE_COUNT = 4
 CAMERA_FALSE_CANDIDATE_COUNT = 2
 MAX_SHORT_LIVED_FALSE_CANDIDATES = CAMERA_FALSE_CANDIDATE_COUNT + MAX_RADAR_FALSE_CANDIDATES
 MAX_FALSE_CANDIDATES = MAX_SHORT_LIVED_FALSE_CANDIDATES + MAX_EXTRA_FALSE_CANDIDATES
@@ -35,6 +40,7 @@ NO_OBJECT = -1
 # A pole's source keys ascend through false candidates, false pedestrians, seen objects (the object
 # ID), ghosts and sounds.
 KEY_RANGE = 1 << 48
+FIRST_ADVANCE_FALSE_KEY = -3 * KEY_RANGE // 4
 FIRST_FALSE_PEDESTRIAN_KEY = -KEY_RANGE // 2
 FIRST_GHOST_KEY = KEY_RANGE // 2
 FIRST_SOUND_KEY = KEY_RANGE
@@ -59,6 +65,7 @@ SOURCE_DTYPE = np.dtype(
         ("in_radar_field", np.bool_),
         ("is_sound", np.bool_),
         ("is_moving", np.bool_),
+        ("in_advance_field", np.bool_),  # of the advance radar, which counts as the radar
     ],
     align=True,
 )

@@ -1,0 +1,107 @@
+"""Either disk with a vote on a delivered outcome proves it, whatever its proposer could write."""
+
+import pytest
+
+from polefuse.constants import SECOND_NS
+from polefuse.replication.consensus.acceptor import Acceptor
+from polefuse.replication.history.repair import HistoryCopier
+from polefuse.replication.interface import ReadStatus
+from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
+from polefuse.simulation.schedules.checkers import index_first_deliveries
+from polefuse.simulation.schedules.schedule import DISTANT_LINK_DELAY_NS, FaultKind
+from polefuse.simulation.schedules.trace import get_capture_ns, get_frame
+from tests.support.replication.clock_steps import (
+    build_restart,
+    install_backup,
+    restore_site,
+    take_backups,
+)
+from tests.support.replication.recovery import build_cluster, read_frame
+from tests.support.replication.scripted_schedules import build_change, build_fault
+
+NODES = (0, 1, 2)
+_STEP_NS = 100_000
+
+
+@pytest.mark.parametrize(
+    ("kind", "seed"),
+    [
+        pytest.param(ScheduleKind.REGISTER, 131000062, id="the owner's disk is full"),
+        pytest.param(ScheduleKind.REGISTER, 131000655, id="the owner's disk recovers"),
+        pytest.param(ScheduleKind.ACCIDENT, 131000159, id="a restarted member has promised"),
+        pytest.param(ScheduleKind.ACCIDENT, 141000197, id="a checkpoint falls into a held vote"),
+        pytest.param(ScheduleKind.COMPOUND, 131000003, id="a volume returns with an outage"),
+    ],
+)
+def test_outcome_with_a_surviving_vote_is_not_lost(kind, seed):
+    assert check_seed(seed, kind)[0] == {}
+
+
+def lose_power_after_delivery(frame, empty_index, faults, **options):
+    """Stop all nodes when frame is delivered, empty one voter's disk, and reread the frame."""
+    cluster = build_cluster(*faults, is_single_fault=False, **options)
+    environment = cluster.environment
+    while frame not in index_first_deliveries(environment.trace):
+        environment.run_until(max(environment.now_ns + _STEP_NS, get_capture_ns(frame)))
+    delivery = index_first_deliveries(environment.trace)[frame]
+    assert delivery.decision.author.node == 0
+    failure_s = environment.now_ns / SECOND_NS
+    for fault in build_restart(failure_s):
+        cluster._start_fault(fault)
+        environment.call_at(fault.at_ns + fault.duration_ns, cluster._end_fault, fault)
+    voters = sorted(environment.trace.sync_times_ns[delivery.decision.outcome])
+    assert voters == [1, 2]
+    install_backup(cluster, failure_s + 0.5, voters[empty_index], {})
+    cluster.environment.run_until(15 * SECOND_NS)
+    assert read_frame(cluster, 0, frame).outcomes == [delivery.decision.outcome]
+
+
+@pytest.mark.parametrize("link_delay_ns", [0, DISTANT_LINK_DELAY_NS])
+@pytest.mark.parametrize("empty_index", [0, 1])
+def test_result_of_an_owner_with_a_full_disk_survives_on_either_peer(empty_index, link_delay_ns):
+    fault = build_fault(6, 1, FaultKind.FILL_DISK, 0)
+    frame = get_frame(6 * SECOND_NS) + 1
+    lose_power_after_delivery(frame, empty_index, [fault], link_delay_ns=link_delay_ns)
+
+
+@pytest.mark.parametrize("empty_index", [0, 1])
+def test_result_of_a_proposer_that_cannot_vote_survives_on_either_peer(empty_index, monkeypatch):
+    frame, admit_vote = get_frame(6 * SECOND_NS), Acceptor._admit_vote
+
+    def refuse_own_vote(acceptor, node, vote, request):
+        is_own = node == acceptor._membership.node == 0 and vote[0] == frame
+        is_first_run = acceptor._fence.witness_frame < frame
+        return not (is_own and is_first_run) and admit_vote(acceptor, node, vote, request)
+
+    monkeypatch.setattr(Acceptor, "_admit_vote", refuse_own_vote)
+    lose_power_after_delivery(frame, empty_index, [])
+
+
+def test_former_member_retires_only_after_its_results_have_replaced_the_losses(monkeypatch):
+    faults = *build_restart(15), build_fault(25, 1, FaultKind.CRASH, 2)
+    changes = (build_change(30, (0, 1, 3)),)
+    cluster = build_cluster(*faults, changes=changes, is_single_fault=False)
+    backups, originals = take_backups(cluster, 5), take_backups(cluster, 15.2)
+    original_times = cluster.disks[2].get_times("identity")
+    for node in NODES:
+        install_backup(cluster, 15.5, node, backups[node])
+    for index in range(10):
+        restore_site(cluster, 17 + index / 5)
+    cluster.environment.run_until(24 * SECOND_NS)
+    frame = get_frame(10 * SECOND_NS)
+    assert read_frame(cluster, 1, frame).status is ReadStatus.LOST
+    cluster.environment.run_until(round(25.5 * SECOND_NS))
+    cluster.disks[2].roll_back_volume(originals[2])
+    cluster.disks[2].get_times = lambda _: original_times
+    list_offers = HistoryCopier._list_offers
+
+    def skip_returned_disk(copier, missing, lost):  # as while a long copy is in progress
+        return [offer for offer in list_offers(copier, missing, lost) if offer[0] != 2]
+
+    with monkeypatch.context() as patch:
+        patch.setattr(HistoryCopier, "_list_offers", skip_returned_disk)
+        cluster.environment.run_until(45 * SECOND_NS)
+    cluster.environment.run_until(60 * SECOND_NS)
+    assert 2 not in cluster.processes
+    outcome = index_first_deliveries(cluster.environment.trace)[frame].decision.outcome
+    assert [read_frame(cluster, node, frame).outcomes for node in (0, 1, 3)] == [[outcome]] * 3
