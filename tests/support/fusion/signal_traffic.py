@@ -68,11 +68,14 @@ def _drive_lane(random, direction, classes, is_green, headway_s):
 
 
 def generate_traffic(random, duration_s, green_s=12.0, headway_s=9.0):
-    """Return road users of every class. Each axis has green_s of green, and pedestrians wait."""
+    """Return road users of every class. Each axis has green_s of green, and pedestrians wait.
+
+    headway_s is one value, or one for each of DIRECTIONS.
+    """
     times_s = np.arange(0, duration_s + 1, STEP_S) + random.uniform(0, 2 * _CLEARANCE_S)
-    users = []
+    users, headways_s = [], np.broadcast_to(headway_s, len(DIRECTIONS)).tolist()
     for index, direction in enumerate(DIRECTIONS):
-        phase_s = green_s + _CLEARANCE_S
+        phase_s, headway_s = green_s + _CLEARANCE_S, headways_s[index]
         is_green = (times_s + index * phase_s) % (2 * phase_s) < green_s
         users += _drive_lane(random, direction, [0, 0, 0, 1, 2], is_green, headway_s)
         users += _drive_lane(random, direction, [CLASS_COUNT - 2], is_green, 5 * headway_s)
