@@ -6,8 +6,10 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from polefuse.admin.access_changes import change_access
 from polefuse.admin.cluster_client import build_proof_header
 from polefuse.admin.connection import SiteConnection
+from polefuse.admin.rotation import retire_authority, rotate_authority
 from polefuse.admin.site_changes import change_site
 from polefuse.config import site_edits
 from polefuse.config.access import create_token
@@ -157,3 +159,21 @@ def test_restore_accepts_files_of_release_0_1_0_and_keeps_their_revocations(tmp_
             assert fetch_token_statuses(cluster, name, token) == {401}
         url = cluster.site.nodes[0].get_api_url()
         assert json.loads(cluster.fetch(url, "/v1/site")[1])["name"] == "Renamed"
+
+
+def test_authority_is_retired_directly_after_its_rotation(tmp_path):
+    with Cluster(tmp_path, 1, 2) as cluster:
+        for _ in range(3):
+            rotate_authority(SiteConnection(cluster.directory, print))
+            retire_authority(SiteConnection(cluster.directory, print))
+            assert len(cluster.directory.load_access().authorities) == 1
+
+
+def test_status_has_the_revision_that_its_node_has_confirmed(tmp_path):
+    with Cluster(tmp_path, 1, 2) as cluster:
+        connection = SiteConnection(cluster.directory, print)
+        for index in range(5):
+            tokens = (*connection.access.tokens, create_token(f"t{index}", "subscriber")[1])
+            change_access(connection, replace(connection.access, tokens=tokens))
+            revisions = [item.access_revision for item in connection.fetch_statuses().values()]
+            assert revisions.count(connection.access.revision) >= 2

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 
@@ -28,6 +29,8 @@ from polefuse.errors import InputError
 from polefuse.node_api.status import NodeStatus
 from polefuse.sector.status import SectorStatus
 
+_CATCH_UP_TIMEOUT_S = 10.0
+_CATCH_UP_POLL_INTERVAL_S = 0.1
 ABANDONED_REMEDY = (
     "which a restore has abandoned; run `polefuse site pull`, which keeps a copy of the file, and "
     "repeat the changes that the copy holds"
@@ -177,11 +180,27 @@ class SiteConnection:
         """Return the status of each node that answers."""
         return self.fetch_view().statuses
 
+    def fetch_current_statuses(self) -> dict[Node, NodeStatus]:
+        """Return the status of each node that has the access list, or adopts it within a timeout.
+
+        A change waits only for a quorum, so the next command can find another node behind.
+        """
+        deadline_s = time.monotonic() + _CATCH_UP_TIMEOUT_S
+        while True:
+            statuses = self.fetch_statuses()
+            current = {
+                node: status
+                for node, status in statuses.items()
+                if status.access_revision >= self.access.revision
+            }
+            if len(current) == len(statuses) or time.monotonic() >= deadline_s:
+                return current
+            time.sleep(_CATCH_UP_POLL_INTERVAL_S)
+
     def fetch_primary_states(self) -> dict[int, SectorStatus]:
         """Return by sector ID the status of its primary, which alone judges the poles."""
-        statuses = self.fetch_statuses().values()
-        current = (node for node in statuses if node.access_revision >= self.access.revision)
-        sectors = (sector for node in current for sector in node.sectors)
+        statuses = self.fetch_current_statuses().values()
+        sectors = (sector for node in statuses for sector in node.sectors)
         return {
             item.id: item.state
             for item in sectors

@@ -115,10 +115,10 @@ def retire_authority(connection: SiteConnection) -> None:
     access = connection.access
     if len(access.authorities) <= 1:
         raise InputError("there is one authority; run `polefuse keys rotate-authority` first")
-    statuses = connection.fetch_statuses()
+    statuses = connection.fetch_current_statuses()
     for node in connection.site.trusted_nodes:
         # A node that does not trust the new authority could not fetch this change.
-        if node not in statuses or statuses[node].access_revision < access.revision:
+        if node not in statuses:
             raise ClusterError(f"node {node.name} is down or behind; nothing was changed")
     issue_node_secrets(connection, replace(access, authorities=access.authorities[-1:]))
 

@@ -44,8 +44,14 @@ class WorkerReport(msgspec.Struct, frozen=True):
     time_s: float = msgspec.field(default_factory=time.monotonic)
 
 
-class _ReportTime(msgspec.Struct):
+class _ReportHeader(msgspec.Struct):
+    site_revision: int
+    access_revision: int
     time_s: float
+
+    def is_stale(self, min_time_s: float, min_revision_sum: int) -> bool:
+        revision_sum = self.site_revision + self.access_revision
+        return self.time_s < min_time_s or revision_sum < min_revision_sum
 
 
 class _SupervisorReport(msgspec.Struct, frozen=True):
@@ -56,7 +62,7 @@ class _SupervisorReport(msgspec.Struct, frozen=True):
 
 
 _decode_worker_report = msgspec.msgpack.Decoder(WorkerReport).decode
-_decode_report_time = msgspec.msgpack.Decoder(_ReportTime).decode
+_decode_report_header = msgspec.msgpack.Decoder(_ReportHeader).decode
 _decode_supervisor_report = msgspec.msgpack.Decoder(_SupervisorReport).decode
 
 
@@ -126,13 +132,19 @@ class StatusExchange:
         """Update the calling worker's report."""
         self._board.write_slot(report.worker.index, msgspec.msgpack.encode(report))
 
-    def request_reports(self, start_s: float, stop_s: float) -> bool:
-        """Ask to renew each report of a monotonic time in [start_s, stop_s); False without one."""
+    def request_reports(self, start_s: float, stop_s: float, min_revision_sum: int) -> bool:
+        """Ask to renew the stale reports since the monotonic time start_s; False without one.
+
+        A report is stale if it predates stop_s, or if its site and access revisions add up to less
+        than min_revision_sum.
+        """
         payloads = map(self._board.read_slot, range(self._node.workers))
         descriptors = [
             descriptor
             for descriptor, payload in zip(self.request_descriptors, payloads, strict=True)
-            if payload and start_s <= _decode_report_time(payload).time_s < stop_s
+            if payload
+            and (header := _decode_report_header(payload)).time_s >= start_s
+            and header.is_stale(stop_s, min_revision_sum)
         ]
         for descriptor in descriptors:
             os.eventfd_write(descriptor, 1)

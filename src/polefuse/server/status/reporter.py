@@ -154,12 +154,16 @@ class StatusReporter:
         )
 
     async def read_node_status(self) -> NodeStatus:
-        """Return this worker's current status with the other workers' recent reports."""
+        """Return this worker's current status with the other workers' recent reports.
+
+        These have this worker's revisions, so a command that follows a change sees that change.
+        """
         await self._exchange.stored_histories.refresh_histories(self.configuration.site.revision)
         oldest_s = time.monotonic() - _MAX_REPORT_AGE_S
+        revision_sum = self.configuration.site.revision + self.configuration.access.revision
         self._publish_status()
         for _ in range(_POLL_COUNT):
-            if not self._exchange.request_reports(self._expired_s, oldest_s):
+            if not self._exchange.request_reports(self._expired_s, oldest_s, revision_sum):
                 break
             await asyncio.sleep(_POLL_INTERVAL_S)
         else:
