@@ -67,11 +67,15 @@ def test_peer_that_has_met_a_node_with_an_empty_disk_never_serves_the_token(tmp_
     cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
     with cluster:
         token = lose_revocation(cluster)
+        log_path = tmp_path / "n2.log"
+        log_path.unlink()
         cluster.start_node("n2")
         wait_until(lambda: cluster.fetch_status("n2").get("sectors"))
         cluster.start_node("n1")
+        wait_until(lambda: "peer_connected" in log_path.read_text(), interval_s=0.001)
 
         def is_recovered():
+            assert fetch_token_statuses(cluster, "n2", token) <= {401, 503}
             assert fetch_token_statuses(cluster, "n1", token) <= {401, 503}
             revision = cluster.fetch_status("n2").get("access_revision")
             return revision == cluster.directory.load_access().revision

@@ -23,14 +23,14 @@ RESERVATIONS = []
 START_TIMEOUT_S = 600
 
 
-def wait_until(get_value, timeout_s=60):
+def wait_until(get_value, timeout_s=60, interval_s=0.1):
     """Return the first true result of get_value; a connection error counts as false."""
     deadline_s = time.monotonic() + timeout_s
     while time.monotonic() < deadline_s:
         with contextlib.suppress(OSError, http.client.HTTPException):
             if value := get_value():
                 return value
-        time.sleep(0.1)
+        time.sleep(interval_s)
     raise AssertionError(f"condition is still false after {timeout_s} s")
 
 

@@ -16,6 +16,7 @@ from polefuse.server.network.peer_links import PeerLinks
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.scheduler import CHECK_INTERVAL_NS
 from polefuse.server.runtime.worker_configuration import WorkerConfiguration
+from polefuse.server.transport.channel import SectorMessage
 
 # Replaces the sector ID in the messages of this module.
 GOSSIP_SECTOR: Final = 2**32 - 2
@@ -94,9 +95,9 @@ class ConfigurationGossip:
         self._is_announcement_due = True
         self._fetch_s = 0.0  # the earliest time of the next one
         self._announced_decisions = frozenset[ConfigurationVersion]()
-        self._connected_peers: set[Replica] = set()  # at the previous run_checks
         self._fetch_tasks: dict[_Source, asyncio.Task[None]] = {}
         self._pending_chunks: dict[tuple[Replica, int], asyncio.Future[Chunk]] = {}  # by offset
+        links.build_initial_messages = self._build_initial_messages
 
     def set_peers(self, peers: set[Replica]) -> None:
         """Announce the current revisions to peers with the next run_checks, and forget others."""
@@ -120,6 +121,8 @@ class ConfigurationGossip:
                     message.site_revision, message.access_revision, message.checksum
                 )
                 self._synchronizer.record_decisions([decision, *message.missed_decisions])
+                if self._has_newer_revision(peer):  # The next request must already wait for it.
+                    self._publish_revision()
         elif isinstance(message, ChunkRequest):
             if configuration.is_placeholder:
                 return
@@ -131,42 +134,18 @@ class ConfigurationGossip:
 
     def run_checks(self, check_count: int) -> None:
         """Queue the announcements and start the fetch that are due, once per CHECK_INTERVAL_NS."""
-        configuration, now_s = self._get_configuration(), time.monotonic()
-        site, access = configuration.site, configuration.access
-        missed_decisions = self._synchronizer.list_missed_decisions()
+        now_s, missed_decisions = time.monotonic(), self._synchronizer.list_missed_decisions()
         if self._announced_decisions != frozenset(missed_decisions):
             self._announced_decisions, self._is_announcement_due = frozenset(missed_decisions), True
-        connected_peers = set(filter(self._links.is_connected, self._peers))
-        if connected_peers != self._connected_peers:
-            self._connected_peers, self._is_announcement_due = connected_peers, True
         # A repetition shares its packets, and the peer's wake-up, with the balancer's report.
         self._is_announcement_due |= check_count % _CHECKS_PER_ANNOUNCEMENT == 0
-        if configuration.checksum and self._is_announcement_due:
+        if self._is_announcement_due and (announcement := self._build_announcement()):
             self._is_announcement_due = False
-            announcement = Announcement(
-                site.compute_identity(),
-                site.revision,
-                access.revision,
-                configuration.checksum,
-                missed_decisions,
-                configuration.revocations_checksum,
-                str(0 if configuration.is_placeholder else configuration.revocations_rank),
-            )
-            for peer in connected_peers:
+            for peer in filter(self._links.is_connected, self._peers):
                 self._queue_message(peer, announcement)
-        # By node ID. A node without peer links learns of a missing revocation only from its polls.
-        revisions = dict.fromkeys(self._synchronizer.list_revocation_sources(), access.revision + 1)
+        self._publish_revision()
         sources: list[_Source] = [frozenset(missed_decisions)] if missed_decisions else []
-        for peer, (item, received_s) in self._announcements.items():
-            revisions[peer.node] = max(revisions.get(peer.node, 0), item.access_revision)
-            if self._has_newer_revision(peer) and now_s - received_s < 3 * _ANNOUNCEMENT_INTERVAL_S:
-                sources.append(peer)
-                # A missing revocation counts as a missing revision, while peer can supply it.
-                if int(item.revocations_rank) > configuration.revocations_rank:
-                    revisions[peer.node] = max(revisions[peer.node], access.revision + 1)
-        self._context.announced_access_revisions[self._links.local.worker] = (
-            self._synchronizer.select_revision(revisions)
-        )
+        sources += self._list_source_peers()
         if not sources:
             self._fetch_s = now_s + _FETCH_DELAY_S
         elif now_s >= self._fetch_s:
@@ -174,6 +153,51 @@ class ConfigurationGossip:
                 if source not in self._fetch_tasks:
                     task = asyncio.create_task(self._adopt_newer_configuration(source))
                     self._fetch_tasks[source] = task
+
+    def _build_announcement(self) -> Announcement | None:
+        configuration = self._get_configuration()
+        if not configuration.checksum:
+            return None
+        return Announcement(
+            configuration.site.compute_identity(),
+            configuration.site.revision,
+            configuration.access.revision,
+            configuration.checksum,
+            self._synchronizer.list_missed_decisions(),
+            configuration.revocations_checksum,
+            str(0 if configuration.is_placeholder else configuration.revocations_rank),
+        )
+
+    def _build_initial_messages(self, peer: Replica) -> list[SectorMessage]:
+        """Begin each link with an announcement, so that a linked peer knows if it is behind."""
+        can_send = peer in self._peers and self._context.environment.can_send_to_peer(peer.node)
+        if not can_send or not (announcement := self._build_announcement()):
+            return []
+        return [(GOSSIP_SECTOR, msgspec.msgpack.encode(announcement))]
+
+    def _list_source_peers(self) -> list[Replica]:
+        """Return the peers that have recently announced a newer revision."""
+        oldest_s = time.monotonic() - 3 * _ANNOUNCEMENT_INTERVAL_S
+        return [
+            peer
+            for peer, (_, received_s) in self._announcements.items()
+            if received_s > oldest_s and self._has_newer_revision(peer)
+        ]
+
+    def _publish_revision(self) -> None:
+        configuration = self._get_configuration()
+        next_revision = configuration.access.revision + 1
+        # By node ID. A node without peer links learns of a missing revocation only from its polls.
+        revisions = dict.fromkeys(self._synchronizer.list_revocation_sources(), next_revision)
+        for peer, (item, _) in self._announcements.items():
+            revisions[peer.node] = max(revisions.get(peer.node, 0), item.access_revision)
+        for peer in self._list_source_peers():
+            # A missing revocation counts as a missing revision, while peer can supply it.
+            if int(self._announcements[peer][0].revocations_rank) > configuration.revocations_rank:
+                revisions[peer.node] = max(revisions[peer.node], next_revision)
+        self._context.announced_access_revisions[self._links.local.worker] = (
+            self._synchronizer.select_revision(revisions)
+        )
 
     def _has_newer_revision(self, peer: Replica) -> bool:
         if peer not in self._announcements:

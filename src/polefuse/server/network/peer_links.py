@@ -123,7 +123,8 @@ class _Connection(asyncio.BufferedProtocol):
                 self._accept_greeting()
             if self.key is None:
                 return
-        messages, start = [], 0
+        messages: list[SectorMessage] = []
+        start = 0
         while len(buffer) - start >= _HEADER.size:
             payload_size, sector = _HEADER.unpack_from(buffer, start)
             end = start + _HEADER.size + payload_size
@@ -132,6 +133,8 @@ class _Connection(asyncio.BufferedProtocol):
                     self.transport.abort()
                 break
             if sector == _OFFER_SECTOR and payload_size == _OFFER.size:
+                self._deliver_messages(self.key, messages)  # The initial ones precede the channel.
+                messages = []
                 port, *offer = _OFFER.unpack_from(buffer, end - payload_size)
                 self._links.open_channel(self, port, ChannelOffer(*offer))
             elif payload_size:
@@ -141,8 +144,11 @@ class _Connection(asyncio.BufferedProtocol):
             del self._unparsed[:start]
         elif start < len(data):
             self._unparsed += data[start:]
+        self._deliver_messages(self.key, messages)
+
+    def _deliver_messages(self, key: _LinkKey, messages: list[SectorMessage]) -> None:
         if messages:
-            self._links.handle_messages([((self.key.node, self.key.worker), messages)])
+            self._links.handle_messages([((key.node, key.worker), messages)])
 
     def _accept_greeting(self) -> None:
         version, node, worker, is_bulk, generation = _GREETING.unpack_from(self._unparsed)
@@ -219,6 +225,8 @@ class PeerLinks:
         self.local = local
         self.generation = generation
         self.handle_messages = handle_messages
+        # Returns the messages for a peer that precede all others on a new link.
+        self.build_initial_messages: Callable[[Replica], list[SectorMessage]] = lambda _: []
         # Without it, each read would allocate 256 KiB, which fragments the heap.
         self.receive_buffer = memoryview(bytearray(_RECEIVE_BUFFER_BYTES))
         self.sent_bytes = 0
@@ -332,6 +340,8 @@ class PeerLinks:
         connection.write_stream = self._environment.wrap_stream(key.node, connection.write_stream)
         if not key.is_bulk:
             self._endpoint.close_channel((key.node, key.worker))
+            for sector, payload in self.build_initial_messages(Replica(key.node, key.worker)):
+                connection.queue_message(sector, payload)
             self._send_offer(connection)
             tcp_socket = connection.transport.get_extra_info("socket")
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, _CONGESTION_CONTROL)
@@ -339,7 +349,6 @@ class PeerLinks:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_INTERVAL_S)
             self._peer_connected.set()
             self._peer_connected.clear()
-            log_info("peer_connected", peer=key.node, peer_worker=key.worker)
 
     def _send_offer(self, connection: _Connection) -> None:
         max_bytes = self.peer_socket.max_block_bytes
@@ -370,6 +379,7 @@ class PeerLinks:
             self._burst_senders[peer] = self._environment.wrap_datagrams(key.node, send_burst)
             self._endpoint.open_channel(peer, local_offer, offer)
             self.handle_messages([])
+            log_info("peer_connected", peer=key.node, peer_worker=key.worker)
 
     def _receive_buffers(self, buffers: list[bytes]) -> None:
         now_ns, received = time.monotonic_ns(), []
