@@ -266,8 +266,8 @@ of 1 to 17 frames shortly before it. In the three that we traced, that range was
 replica decides new frames before its backlog. The test now requires every frame up to one that was delivered just before the last backup began, which it did not
 check before. It also requires that `export` names exactly the missing ranges, and that each frame in them reads 410.
 
-`test_real_clock_replay_scores_like_the_virtual_one` required a valid run, which made it the only test that times the load generator. It now accepts an invalid one,
-which is **less strict**, and still requires the same scores and every safety promise.
+`test_real_clock_replay_scores_like_the_virtual_one` required a valid run, which made it the only test that times the load generator. Accepting an invalid one
+was **less strict** and did not help. It is strict again; see [staged-ci.md](staged-ci.md).
 
 `test_run_archives_exactly_the_recorded_objects` expected 3 s of observed time on the real clock, and failed when 60% steal made the nodes abstain. It now compares
 each frame's coverage with the delivered status, also on a site with shards, and keeps the old assertion for a new case on the virtual clock.

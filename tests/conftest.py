@@ -16,6 +16,8 @@ from tests.support.fork_server import record_start_variables
 from tests.support.tiers import Case, list_promise_tests, select_quick_cases
 
 _CORE_WAIT_KEY = pytest.StashKey[float]()
+# The tests of these packages run event loops, threads or servers in real time.
+_WALL_CLOCK_DIRECTORIES = {"adapters", "archive", "camera", "cli", "client", "dashboard", "server"}
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -37,6 +39,7 @@ def pytest_addoption(parser):
     parser.addoption(
         "--record-durations", type=Path, metavar="PATH", help="write a new tests/durations.json"
     )
+    parser.addoption("--fail-on-skip", action="store_true", help="report a skip as a failure")
 
 
 def pytest_configure(config):
@@ -49,18 +52,32 @@ def pytest_runtest_protocol(item):
     item.stash[_CORE_WAIT_KEY] = read_core_wait_s()
 
 
-@pytest.hookimpl(wrapper=True)
+@pytest.hookimpl(wrapper=True, tryfirst=True)  # Runs last, after an xfail has been recognized.
 def pytest_runtest_makereport(item):
     """Add the duration without waits for a core, which depend on the machine's other load."""
     report, previous_s = (yield), item.stash[_CORE_WAIT_KEY]
     item.stash[_CORE_WAIT_KEY] = read_core_wait_s()
     report.uncontended_s = max(0, report.duration - item.stash[_CORE_WAIT_KEY] + previous_s)
+    return _convert_skip(report, item.config)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report(collector):
+    return _convert_skip((yield), collector.config)
+
+
+def _convert_skip(report, config):
+    if config.getoption("fail_on_skip") and report.skipped and not hasattr(report, "wasxfail"):
+        report.outcome, report.longrepr = "failed", f"E   {report.longrepr[2]}"
     return report
 
 
 # Runs before -m deselects tests, and before xdist reads the groups.
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
+    for item in items:
+        if item.get_closest_marker("processes") or item.path.parent.name in _WALL_CLOCK_DIRECTORIES:
+            item.add_marker(pytest.mark.wall_clock)
     durations = load_durations()
     if (tier := config.getoption("tier")) != "all":
         promise_functions = {row[1:] for row in list_promise_tests()}

@@ -8,6 +8,8 @@ import pytest
 
 from tests.support.fork_server import COMMAND, ForkedProcess, run_process, start_process
 
+pytestmark = pytest.mark.wall_clock
+
 
 @pytest.mark.parametrize("arguments", [["--version"], ["status"], ["serve", "--unknown"]])
 def test_forked_command_has_the_status_and_output_of_the_executable(arguments, tmp_path):

@@ -14,6 +14,8 @@ from polefuse.name_resolution import resolve_host
 from tests.support.client.client import render_line, run_against_replicas
 from tests.support.server.peer_links import SERVER, SITE, open_links, wait_until
 
+pytestmark = pytest.mark.wall_clock
+
 
 class NameServer:
     """Answers for localhost in place of the system."""

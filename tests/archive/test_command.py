@@ -205,6 +205,7 @@ def test_real_nodes_report_the_gaps_before_their_start_and_of_expired_frames(tmp
 
 @pytest.mark.processes
 @pytest.mark.parametrize("options", [[], SHARDED_SITE, [*SHARDED_SITE, "--clock=virtual"]])
+@pytest.mark.realtime
 def test_run_archives_exactly_the_recorded_objects(tmp_path, options):
     options = [*SMALL_SITE, *options, "--set=duration_s=3", "--archive", f"--output={tmp_path}"]
     run_command("run", *options)

@@ -11,6 +11,8 @@ import pytest
 from audit.machine_faults import list_partition_matches
 from audit.namespace_network import NamespaceNetwork, get_address
 
+pytestmark = pytest.mark.wall_clock
+
 PORT = 7000
 TIMEOUT_S = 0.5
 

@@ -23,6 +23,7 @@ TIMING_CHECKS = (
 
 
 @pytest.mark.processes
+@pytest.mark.realtime
 def test_safety_promises_hold_when_the_primary_is_killed(tmp_path):
     scenario_path = tmp_path / "scenario.toml"
     scenario_path.write_text(SCENARIO)

@@ -28,6 +28,8 @@ from polefuse.wire.upload import (
 from polefuse.wire.view_code import ViewState
 from tests.support.pole.runner import KEY, POLE, TIMEOUT_S, MockReplica, get_view_code
 
+pytestmark = pytest.mark.wall_clock
+
 
 class OneTokenEncoder:
     def __init__(self, token_width=128):

@@ -178,8 +178,15 @@ def test_overload_of_two_nodes_is_not_saved_as_an_outage(nodes, cost_factor):
 
 @pytest.mark.parametrize("frame_count", [6, 10, 13])
 def test_pause_of_two_busy_nodes_is_saved_as_an_outage(frame_count):
-    reasons = pause_two_nodes(frame_count)
+    reasons = set().union(*pause_two_nodes(frame_count).values())
     assert AbstainReason.OUTAGE in reasons and AbstainReason.OVERLOAD not in reasons
+
+
+def test_long_pause_of_two_busy_nodes_is_saved_with_no_other_reason():
+    reasons = pause_two_nodes(13)
+    assert reasons[0] == reasons[1] == {AbstainReason.OUTAGE}
+    # The primary that keeps running has the uploads, so it can save results.
+    assert reasons[2] <= {AbstainReason.OUTAGE, AbstainReason.NONE}
 
 
 def test_partition_of_overloaded_nodes_is_saved_as_an_outage():

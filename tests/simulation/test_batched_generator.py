@@ -125,6 +125,7 @@ def test_slow_sensors_are_refused():
 
 
 @pytest.mark.processes
+@pytest.mark.realtime
 def test_promises_hold_through_faults_and_every_sector_is_scored(tmp_path):
     events = [
         '{kind="partition_node", node=0, at_s=0.5, duration_s=1}',

@@ -14,6 +14,8 @@ from polefuse.simulation.corridor.fixed_plan import FixedPlan
 from polefuse.simulation.signals.coordinator import Coordination
 from polefuse.simulation.signals.timing import ActuatedSignal, Interval, TimingPlan
 
+pytestmark = pytest.mark.wall_clock
+
 
 def test_cluster_controls_the_signal_as_ideal_detectors_do(tmp_path, monkeypatch, capsys):
     plans = [FixedPlan(120, 0.85, 0), FixedPlan(46, 0.54, 0)]

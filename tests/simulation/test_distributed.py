@@ -17,6 +17,7 @@ from tests.support.commands import (
 
 
 @pytest.mark.processes
+@pytest.mark.realtime
 def test_simulate_shards_merge_into_one_report(tmp_path):
     scenario = [*SMALL_SITE, "--set=duration_s=2", "--site", tmp_path / "site"]
     with contextlib.ExitStack() as stack:
@@ -66,6 +67,7 @@ def test_simulated_poles_reach_a_node_that_their_site_file_lacks(tmp_path):
 
 
 @pytest.mark.processes
+@pytest.mark.realtime
 def test_batched_load_changes_the_budget_of_remote_nodes(tmp_path):
     event = 'events=[{kind="set_budget", budget_mbit_s=0.04, at_s=0}]'
     settings = ["--set=generator=batched", "--set=duration_s=7", "--set", event]

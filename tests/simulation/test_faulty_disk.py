@@ -14,6 +14,8 @@ from polefuse.simulation.real.faulty_disk import (
 )
 from polefuse.storage.file_system import LocalFileSystem
 
+pytestmark = pytest.mark.wall_clock
+
 TORN_VOTES = {b"ab" + old + new for old in (b"cd", b"Xd", b"cY", b"XY") for new in (b"", b"Z")}
 
 

@@ -10,6 +10,8 @@ from polefuse.simulation.real.node_api import NodeApi
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.simulated_site import build_unaddressed_site
 
+pytestmark = pytest.mark.wall_clock
+
 OFFSET_S = -0.4
 
 

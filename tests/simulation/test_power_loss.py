@@ -21,6 +21,7 @@ os.open = lambda path, flags, *mode, **keys: posix.open(path, flags & ~os.O_DSYN
 
 
 @pytest.mark.processes
+@pytest.mark.realtime
 def test_real_run_survives_a_power_loss(tmp_path):
     events = 'events=[{kind="kill_node", at_s=1.05, duration_s=1, disk="power_loss"}]'
     arguments = [*SMALL_SITE, "--set=duration_s=6", "--set=subscribers.stream=sse", "--set", events]
@@ -36,6 +37,7 @@ def test_real_run_survives_a_power_loss(tmp_path):
 
 @pytest.mark.processes
 @pytest.mark.parametrize("has_o_dsync", [True, False])
+@pytest.mark.realtime
 def test_power_loss_of_all_nodes_loses_results_only_without_o_dsync(
     tmp_path, monkeypatch, has_o_dsync
 ):

@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 import aiohttp
+import pytest
 from aiohttp import test_utils, web
 
 from polefuse.codec.bundle import load_bundle
@@ -11,6 +12,8 @@ from polefuse.simulation.real.fault_board import FaultBoard
 from polefuse.simulation.real.rereads import Endpoint, Rereader
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.contexts import build_virtual_contexts
+
+pytestmark = pytest.mark.wall_clock
 
 
 def test_final_reread_continues_after_lost_frames():

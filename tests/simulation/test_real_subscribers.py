@@ -20,6 +20,8 @@ from polefuse.simulation.real.rereads import Endpoint
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.contexts import build_virtual_contexts
 
+pytestmark = pytest.mark.wall_clock
+
 INTERSECTION_COUNT = 5
 HUNG_NODE = 2
 

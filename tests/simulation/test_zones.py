@@ -74,6 +74,7 @@ def test_abstains_are_on_time_while_a_distant_standby_is_paused(round_trips_ms, 
 
 
 @pytest.mark.processes
+@pytest.mark.realtime
 def test_real_nodes_experience_the_round_trip_and_the_loss(tmp_path):
     settings = ["cluster.zones=3", "cluster.zone_round_trip_ms=40", "duration_s=600"]
     settings.append('events=[{kind="degrade_links", loss=0.05}]')

@@ -52,9 +52,7 @@ def replay_recording(directory, bundle, clock="virtual"):
     output_directory = directory.with_name("run")
     overrides = f"--set=sensors.recording={directory}", f"--set=model.bundle={bundle}"
     process = run_command("run", "--clock", clock, "--output", output_directory, *overrides)
-    # Status 3 means that the generator lagged: in a short run, one stall of 50 ms suffices.
-    expected_statuses = (0, 3) if clock == "real" else (0,)
-    assert process.returncode in expected_statuses, process.stdout + process.stderr
+    assert process.returncode == 0, process.stdout + process.stderr
     return json.loads((output_directory / "report.json").read_text())
 
 
@@ -102,14 +100,15 @@ def test_unsynchronized_clock_lengthens_the_ellipse(bundle_directory):
 
 
 @pytest.mark.processes
+@pytest.mark.realtime
 def test_real_clock_replay_scores_like_the_virtual_one(tmp_path):
     directory = write_recording(tmp_path / "recording", duration_s=7)
     real, virtual = (
         replay_recording(directory, "detections", name) for name in ("real", "virtual")
     )
     assert real["baselines"] == virtual["baselines"]
-    assert not [item for item in real["violations"] if item["promise"] != "P1"]
-    assert real["mean_ap"] == pytest.approx(virtual["mean_ap"], abs=10)
+    assert real["violations"] == []
+    assert real["mean_ap"] == pytest.approx(virtual["mean_ap"], abs=1)
 
 
 def test_replay_without_truth_delivers_results_and_no_score(directory):

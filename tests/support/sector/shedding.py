@@ -5,17 +5,25 @@ from tests.support.sector.shared_workers import SharedWorkers
 
 
 def pause_two_nodes(frame_count):
-    """Return the abstain reasons of the frames within a pause of frame_count frames."""
+    """Pause nodes 0 and 1 for frame_count frames. Return their abstain reasons, by primary."""
     workers = SharedWorkers()
     workers.set_cost_factor(1.0)
     workers.run_frames(10)
+    owners = [cluster.get_status(2).replica.owner_node for cluster in workers.clusters]
     all_workers, workers.workers = workers.workers, workers.workers[2:]
     frames = workers.run_frames(frame_count)
     workers.workers = all_workers
     workers.run_frames(50)
-    return collect_reasons(workers, frames)
+    reasons = {node: set() for node in range(3)}
+    for owner, cluster in zip(owners, workers.clusters, strict=True):
+        reasons[owner] |= _collect_cluster_reasons(cluster, frames)
+    return reasons
 
 
 def collect_reasons(workers, frames):
-    outcomes = [cluster.outcomes.get(frame) for cluster in workers.clusters for frame in frames]
+    return set().union(*(_collect_cluster_reasons(item, frames) for item in workers.clusters))
+
+
+def _collect_cluster_reasons(cluster, frames):
+    outcomes = map(cluster.outcomes.get, frames)
     return {unpack_outcome(packed).abstain_reasons[0] for packed in outcomes if packed}
