@@ -113,3 +113,25 @@ def test_wrapped_name_becomes_one_line(tmp_path):
 def test_invalid_row_is_named(tmp_path, old, new, message):
     with pytest.raises(InputError, match=message):
         read_table(tmp_path, TABLE.replace(old, new), build_test_site().sectors)
+
+
+def write_former_ids(path, *cells):
+    rows = (
+        f"P{index},{name},North,37.9,{-122.7 + ord(name) / 100},0,{former_id}\n"
+        for index, (name, former_id) in enumerate(cells)
+    )
+    header = "name,intersection,sector,latitude,longitude,heading,former_intersection_id\n"
+    path.write_text(header + "".join(rows))
+    return path
+
+
+def test_ids_are_the_former_ones_or_the_free_ones_from_start_id(tmp_path):
+    path = write_former_ids(tmp_path / "poles.csv", ("A", ""), ("B", 2), ("C", ""), ("D", 501))
+    [sector] = add_pole_table([], path, start_id=500)
+    assert [item.id for item in sector.intersections] == [500, 2, 502, 501]
+
+
+@pytest.mark.parametrize("cells", [[("A", "x")], [("A", 1), ("A", 2)], [("A", 1), ("B", 1)]])
+def test_invalid_or_contradictory_former_id_is_refused(tmp_path, cells):
+    with pytest.raises(InputError, match=r"former_intersection_id|already has it"):
+        add_pole_table([], write_former_ids(tmp_path / "poles.csv", *cells))

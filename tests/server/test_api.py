@@ -135,12 +135,8 @@ def test_responses_match_the_openapi_description(cluster, results):
         ]
         if "{hash}" in template:
             cases += [({"hash": "0" * 32}, admin, 404), (values, {}, 403)]
-        elif template == "/v1/admin/epochs/{sector}":
-            cases += [
-                ({"sector": 99}, admin, 404),
-                ({"sector": "x"}, admin, 400),
-                (values, {}, 403),
-            ]
+        elif template == "/v1/admin/epochs":
+            cases += [(values, {}, 403)]
         elif "{" in template:
             cases += [(dict.fromkeys(values, 99), {}, 404), (dict.fromkeys(values, "x"), {}, 400)]
         for case_values, headers, expected_status in cases:

@@ -92,6 +92,17 @@ def test_update_copies_only_new_results_and_drops_expired_ones(paths):
     assert read_listed_entries(backup) == LATER_ENTRIES[50:]
 
 
+def test_backup_continues_after_chown(paths):
+    data, backup = paths
+    path = data / "sector-1/identity"
+    changed_ns = path.stat().st_ctime_ns
+    while path.stat().st_ctime_ns == changed_ns:
+        os.chown(path, os.geteuid(), -1)
+    save_entries(data, LATER_ENTRIES)
+    assert back_up_node(data, backup).problems == []
+    assert read_listed_entries(backup) == ALL_ENTRIES
+
+
 def test_full_backup_disk_is_freed_of_expired_results(paths, monkeypatch):
     data, backup = paths
     append = LocalFileSystem.append

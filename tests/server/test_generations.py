@@ -235,7 +235,7 @@ def test_original_volume_is_refused_until_it_is_moved_away(cluster, monkeypatch)
     frame = min(cluster.receive_results(cluster.get_urls()[0], reused_id, 40))
     replace_machines(cluster, monkeypatch)
     restore_site(cluster)
-    assert add_intersection(cluster, "Oak", 0.02) == reused_id
+    assert add_intersection(cluster, "Oak", 0.02, reused_id) == reused_id
     cluster.run_command("keys", "rotate-poles")
     for host_name in ("new-host", "other-host"):  # n0 learns of the restore from its peers.
         with restart_nodes(cluster, ["n0"]):

@@ -281,12 +281,13 @@ def test_diverged_site_file_with_the_running_revision_needs_force(cluster):
 
 @pytest.mark.processes
 @pytest.mark.parametrize("change_count", [1, 3])
-def test_restore_replaces_an_epoch_that_is_later_than_the_site(cluster, monkeypatch, change_count):
+def test_restore_adopts_an_epoch_that_is_later_than_the_site(cluster, monkeypatch, change_count):
     early_path = shutil.copytree(cluster.directory.path, cluster.path / "site-early")
     contents = {name: (cluster.path / name / "configuration.json").read_bytes() for name in NAMES}
     cluster.run_command("site", "remove-intersections", "id:1")
     for index in range(1, change_count):
         cluster.run_command("site", "set-budget", 0, 5 + index)
+    expected_sectors = cluster.site.sectors
     create_copies(cluster)
     # A backup copies the configuration before the sectors.
     for name, content in contents.items():
@@ -296,4 +297,5 @@ def test_restore_replaces_an_epoch_that_is_later_than_the_site(cluster, monkeypa
     cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     replica = cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]
     assert replica["revision"] == cluster.site.revision
-    assert len(cluster.receive_results(cluster.get_urls()[0], 1, 10)) == 10
+    assert cluster.site.sectors == expected_sectors
+    assert len(cluster.receive_results(cluster.get_urls()[0], 0, 10)) == 10

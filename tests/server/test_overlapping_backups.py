@@ -19,7 +19,7 @@ def cluster(tmp_path):
 
 
 def install_overlapping_copies(cluster, monkeypatch, *change):
-    """Start new machines from backups that overlapped the site command change."""
+    """Start new machines from backups that overlapped the site command change, and abandon it."""
     shutil.copytree(cluster.directory.path, cluster.path / "site-early")
     contents = {name: (cluster.path / name / "configuration.json").read_bytes() for name in NAMES}
     cluster.run_command("site", *change)
@@ -29,11 +29,12 @@ def install_overlapping_copies(cluster, monkeypatch, *change):
     replace_directory(cluster, "site", "site-early")
     monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(cluster.path / "new-host"))
     install_copies(cluster, NAMES)
+    # This change takes the revision number of the epoch, which is then no later than the site.
+    cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}")
 
 
 def test_change_before_the_restore_hides_no_epoch(cluster, monkeypatch):
     install_overlapping_copies(cluster, monkeypatch, "remove-intersections", "id:1")
-    cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}")
     cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     assert len(cluster.receive_results(cluster.get_urls()[0], 1, 10)) == 10
 
@@ -45,7 +46,8 @@ def test_ids_of_an_abandoned_intersection_are_not_reused(cluster, monkeypatch):
     cluster.run_command("site", "restore", "--keep-credentials", "--yes")
     cluster.run_command("site", "add-intersections", write_intersection_table(cluster, "Oak", 0.02))
     added = cluster.site.get_intersection("Oak")
-    assert (added.id, added.poles[0].id) == (3, pole_count + 2)
+    assert cluster.site.sectors[0].removed_intersection_ids == (2,)
+    assert added.id != 2 and added.poles[0].id == pole_count + 2
 
 
 def test_replay_passes_an_abandoned_removal(cluster, monkeypatch):

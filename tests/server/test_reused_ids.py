@@ -31,11 +31,13 @@ def test_pole_added_after_a_restore_gets_no_lost_pole_s_key(tmp_path, monkeypatc
     with Cluster(tmp_path, 1, 1) as cluster:
         create_copies(cluster)
         lost_keys = add_intersection("Elm", 0.01)
+        lost_id = cluster.site.get_intersection("Elm").id
         lost_replacement_key = replace_key()
         monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "new-host"))
         install_copies(cluster, (*NAMES, "site"))
         cluster.run_command("site", "restore", "--keep-credentials", "--yes")
         assert add_intersection("Oak", 0.02) != lost_keys
+        assert cluster.site.get_intersection("Oak").id != lost_id
         assert replace_key() != lost_replacement_key
 
 
@@ -51,8 +53,8 @@ def test_token_that_loses_its_last_intersection_is_removed():
 def test_limited_token_reads_no_intersection_that_reuses_its_id(
     tmp_path, monkeypatch, is_second_restore
 ):
-    def add_intersection(name, offset_deg):
-        table = write_intersection_table(cluster, name, offset_deg)
+    def add_intersection(name, offset_deg, former_id=""):
+        table = write_intersection_table(cluster, name, offset_deg, former_id)
         message = cluster.run_command("site", "add-intersections", table).stderr
         return cluster.site.get_intersection(name).id, message
 
@@ -77,7 +79,7 @@ def test_limited_token_reads_no_intersection_that_reuses_its_id(
         if not is_second_restore:
             cluster.directory.save_access(later_access)
         cluster.run_command("site", "restore", "--keep-credentials", "--yes")
-        added_id, message = add_intersection("Oak", 0.02)
+        added_id, message = add_intersection("Oak", 0.02, reused_id)
         assert added_id == reused_id
         if is_second_restore:  # It takes nothing from an access list of the abandoned branch.
             position = ("--latitude", (oak := cluster.site.get_intersection("Oak")).latitude)

@@ -1,6 +1,7 @@
 """A late volume adds the results of lost frames, and nothing else."""
 
 import json
+import os
 import re
 import shutil
 import time
@@ -100,15 +101,55 @@ def test_import_gives_no_intersection_the_results_of_another(cluster, monkeypatc
     with restart_nodes(cluster, ["n0"]):
         assert "id:2 ('Elm')" in run_import(cluster, "n0-volume", expected_status=2).stderr
     cluster.wait_until_ready()
-    assert add_intersection(cluster, name, 0.01 if name == "Elm" else 0.02) == reused_id
+    add_intersection(cluster, name, 0.01 if name == "Elm" else 0.02, reused_id)
     with restart_nodes(cluster, ["n0"]):
         run_import(cluster, "n0-volume", expected_status=0 if name == "Elm" else 2)
-        output = run_import(cluster, "n0-volume", "--omit-unknown").stdout
+        status = 0 if name == "Elm" else 1
+        output = run_import(cluster, "n0-volume", "--omit-unknown", expected_status=status).stderr
         assert ("without intersections [2]" in output) == (name == "Oak")
     expected = elm_results if name == "Elm" else dict.fromkeys(elm_results, 404)
     for node in NAMES:
         wait_until(lambda node=node: fetch_answers(cluster, node, 0, results) == results)
         assert fetch_answers(cluster, node, reused_id, elm_results) == expected
+
+
+@pytest.mark.processes
+def test_forgotten_sector_is_reported_and_imported_once_it_is_added_again(cluster, monkeypatch):
+    create_copies(cluster)
+    former_id = add_intersection(cluster, "Elm", 0.01, sector_name="North")
+    results = cluster.receive_results(cluster.get_urls(1)[0], former_id, 10)
+    cluster.receive_results(cluster.get_urls(1)[0], former_id, 35)
+    replace_machines(cluster, monkeypatch)
+    restore_site(cluster)
+    with restart_nodes(cluster, ["n0"]):
+        assert "id:2 ('Elm')" in run_import(cluster, "n0-volume", expected_status=1).stderr
+    cluster.wait_until_ready()
+    other_id = add_intersection(cluster, "Oak", 0.02, sector_name="South")  # It is now sector 1.
+    add_intersection(cluster, "Elm", 0.01, former_id, "North")
+    lost = dict.fromkeys(results, 410)
+    wait_until(lambda: fetch_answers(cluster, "n0", former_id, results) == lost)
+    cluster.receive_results(cluster.get_urls(2)[0], former_id, 35)
+    with restart_nodes(cluster, ["n0"]):
+        run_import(cluster, "n0-volume")
+    for name in NAMES:
+        wait_until(lambda name=name: fetch_answers(cluster, name, former_id, results) == results)
+        assert set(fetch_answers(cluster, name, other_id, results).values()) == {404}
+
+
+@pytest.mark.processes
+def test_import_reports_damaged_records_unless_another_volume_has_them(cluster, monkeypatch):
+    create_copies(cluster)
+    receive_saved_results(cluster, 0)
+    replace_machines(cluster, monkeypatch)
+    restore_site(cluster)
+    for path in cluster.path.glob("n1-volume/sector-0/history-*.data"):
+        os.truncate(path, 100)
+    for path in cluster.path.glob("n2-volume/sector-0/votes*"):
+        path.unlink()
+    with restart_nodes(cluster, ["n0"]):
+        assert "records are damaged" in run_import(cluster, "n1-volume", expected_status=1).stderr
+        assert "no intact vote file" in run_import(cluster, "n2-volume", expected_status=1).stderr
+        run_import(cluster, "n1-volume", "--volume", cluster.path / "n0-volume")
 
 
 @pytest.mark.processes
@@ -170,6 +211,9 @@ def test_import_stops_at_a_centre_that_the_restore_has_forgotten(cluster, monkey
         with restart_nodes(cluster, ["n0"]):
             completed = run_import(cluster, "n1-volume", expected_status=0 if is_repeated else 2)
             assert is_repeated or "id:0 ('Crossing 0')" in completed.stderr
+            if not is_repeated:  # Without intersection 0, its frames would not read as lost.
+                completed = run_import(cluster, "n1-volume", "--omit-unknown", expected_status=1)
+                assert "would then not read as lost" in completed.stderr
         cluster.wait_until_ready()
         expected = results if is_repeated else dict.fromkeys(results, 410)
         wait_until(lambda expected=expected: fetch_answers(cluster, "n0", 0, results) == expected)

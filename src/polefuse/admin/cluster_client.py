@@ -51,10 +51,6 @@ _MAPS_PATH: Final = "/v1/admin/maps"
 _CONFIGURATION_PATH: Final = "/v1/admin/configuration"
 
 
-def _decode_epoch(body: bytes) -> SectorEpoch | None:
-    return None if body == b"null" else msgspec.json.decode(body, type=SectorEpoch)
-
-
 class ClusterError(Exception):
     """The nodes could not be reached, or refused a request."""
 
@@ -189,11 +185,15 @@ class ClusterClient:
         self.add_revocations(body.site.generation, body.revocations)
         return body.configuration
 
-    def fetch_epoch(self, node: Node, worker: int, sector: int) -> SectorEpoch | Failure | None:
-        """Return the newest epoch of that worker's replica of sector, or None if it is empty."""
-        path = f"/v1/admin/epochs/{sector}"
-        body = self._send_request(node, path, bytes, _DOCUMENT_TIMEOUT_S, worker=worker)
-        return body if isinstance(body, Failure) else _decode_epoch(body)
+    def fetch_epochs(self, nodes: Sequence[Node]) -> set[SectorEpoch]:
+        """Return the newest epoch of each sector directory on nodes."""
+        epochs = set()
+        answers = self._request_all(nodes, "/v1/admin/epochs", bytes, _DOCUMENT_TIMEOUT_S)
+        for node, answer in answers.items():
+            if isinstance(answer, Failure):
+                raise ClusterError(f"node {node.name}: {answer.message}; repeat the command")
+            epochs.update(msgspec.json.decode(answer, type=list[SectorEpoch]))
+        return epochs
 
     def push_configuration(
         self,

@@ -16,8 +16,8 @@ from polefuse.admin.progress import ProgressMeter
 from polefuse.admin.proposer import initialize_votes
 from polefuse.admin.survival import find_members
 from polefuse.bundles.archives import read_bundle_archive
-from polefuse.config.configuration import SectorEpoch
 from polefuse.config.files import SECRET_MODE, read_file, replace_file
+from polefuse.config.intersection_ids import may_have_former_results
 from polefuse.config.site import Node, Sector, Site, count_radio_sectors
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import list_voters
@@ -84,6 +84,12 @@ class HistoryOperator:
             )
             for sector in empty_ids
         }
+        for item in self._sectors:
+            is_added = item.id in permits and item.id in self._new_ids
+            if is_added and may_have_former_results(self._site, item):
+                # The unexpired frames start as lost, so that `import-volume` can fill them.
+                frame = max(permits[item.id].first_frame - self._site.retention_frames, 0)
+                permits[item.id] = replace(permits[item.id], accepts_loss=True, first_frame=frame)
         deadline_s = time.monotonic() + _FOUNDING_TIMEOUT_S
 
         def send_permits(statuses: _Statuses) -> Iterator[str]:
@@ -136,23 +142,6 @@ class HistoryOperator:
             sector: tuple(sorted({*find_members(replicas.values()), *holder_ids[sector]}))
             for sector, replicas in self._wait_for_replicas(list_unheard_replicas).items()
         }
-
-    def fetch_epochs(self) -> set[SectorEpoch]:
-        """Return the newest epoch of each member's copy, and of each running former member's."""
-        statuses = self._client.fetch_statuses(self._site.nodes)
-        epochs = set()
-        for sector in self._sectors:
-            for replica in sector.replicas + sector.retiring:
-                node = self._site.get_node(replica.node)
-                is_optional = replica in sector.retiring or node.id in self._absent_ids
-                if is_optional and isinstance(statuses[node], Failure):
-                    continue
-                epoch = self._client.fetch_epoch(node, replica.worker, sector.id)
-                if isinstance(epoch, SectorEpoch):
-                    epochs.add(epoch)
-                elif epoch and replica in sector.replicas:
-                    raise ClusterError(f"node {node.name}: {epoch.message}; repeat the command")
-        return epochs
 
     def _fetch_holders(self, statuses: _Statuses) -> dict[int, set[int]]:
         """Return by sector ID the running nodes that store its history, or any if it has none."""

@@ -6,7 +6,7 @@ another restore has come first. Nothing that the nodes or the site directory lac
 
 import contextlib
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator
 from http import HTTPStatus
 from typing import Final
 
@@ -27,6 +27,13 @@ from polefuse.admin.restore_credentials import (
     install_tokens,
     replace_credentials,
 )
+from polefuse.admin.restored_site import (
+    add_retiring_replicas,
+    describe_merge,
+    merge_epochs,
+    reserve_ids,
+    select_newest_epochs,
+)
 from polefuse.config.configuration import (
     Configuration,
     RestoreRequest,
@@ -40,7 +47,7 @@ from polefuse.config.revisions import (
     seal_released_revision,
     seal_revision,
 )
-from polefuse.config.site import Node, Record, Replica, Site, describe_generation
+from polefuse.config.site import Node, Record, Site, describe_generation
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.errors import InputError
@@ -83,9 +90,16 @@ class SiteRestore:
         )
         self._adopt_site_file()
         self._absent_ids = {connection.site.get_node(name).id for name in absent_names}
-        self._statuses = self._wait_for_nodes()
+        self._statuses = self._wait_for_nodes(connection.site)
         self._generations = self._validate_volumes()
-        sectors = connection.site.sectors
+        epochs = connection.client.fetch_epochs(list(self._statuses))
+        self._base, self._site = connection.site, merge_epochs(connection.site, epochs)
+        sectors = self._site.sectors
+        if len(sectors) > len(self._base.sectors):  # Their members are needed too.
+            self._statuses = self._wait_for_nodes(self._site)
+            self._generations = self._validate_volumes()
+        for epoch in select_newest_epochs(epochs).values():
+            self._validate_absent_nodes(epoch)
         empty_ids = validate_histories(sectors, self._statuses, allows_empty)
         for sector in (item for item in sectors if item.id in empty_ids):
             if absent_ids := self._absent_ids.intersection(sector.node_ids):
@@ -95,15 +109,19 @@ class SiteRestore:
                     "with an empty data directory. Nothing was changed"
                 )
 
+    def describe_recovered_settings(self) -> Iterator[str]:
+        """Yield the lines that list what the restore takes from the data, not the site file."""
+        return describe_merge(self._base, self._site)
+
     def describe_credentials(self) -> Iterator[str]:
         """Yield the lines that list what stays valid unless the credentials are replaced."""
         return describe_credentials(self.connection.site, self.connection.enforced_access)
 
     def restore_site(self, replaces_credentials: bool) -> None:
         """Start the generation, and return once all sectors serve. It can be repeated."""
-        connection, site = self.connection, self.connection.site
+        connection, site = self.connection, self._site
         statuses = connection.fetch_statuses()
-        if connection.adopt_revisions(ClusterView(dict(statuses))):
+        if connection.adopt_revisions(ClusterView(dict(statuses))) or connection.site != self._base:
             raise ClusterError("another command has changed the site meanwhile; repeat this one")
         access, credentials = connection.enforced_access, self._pending.credentials
         access = replace(access, changed_at=find_change_time(site, access))
@@ -112,7 +130,7 @@ class SiteRestore:
             access, new_credentials = replace_credentials(self._directory, site, access, keys)
             credentials = (*credentials, new_credentials)
         restored = connection.configuration.start_generation(
-            access, time.time_ns() // FRAME_PERIOD_NS
+            access, time.time_ns() // FRAME_PERIOD_NS, site
         )
         generations = self._generations | {restored.site.generation}
         with self._tolerate_read_only_directory(is_required=bool(credentials)):
@@ -150,9 +168,9 @@ class SiteRestore:
         local = Configuration(site, connection.access)
         connection.use_configuration(merge_configurations(connection.configuration, local))
 
-    def _wait_for_nodes(self) -> dict[Node, NodeStatus]:
+    def _wait_for_nodes(self, site: Site) -> dict[Node, NodeStatus]:
         """Return the statuses, once every node answers that has a replica and is not absent."""
-        site, deadline_s = self.connection.site, time.monotonic() + self._timeout_s
+        deadline_s = time.monotonic() + self._timeout_s
         for sector in site.sectors:
             if len(self._absent_ids.intersection(sector.node_ids)) > 1:
                 raise InputError(
@@ -179,6 +197,25 @@ class SiteRestore:
         for node in view.statuses:  # Each may have revocations that the others have not fetched.
             self.connection.client.fetch_configuration(node)
         return view.statuses
+
+    def _validate_absent_nodes(self, epoch: SectorEpoch) -> None:
+        """Raise ClusterError if the sector of epoch cannot resume without the absent nodes.
+
+        Replacing a member of epoch takes the votes of all other old and new members.
+        """
+        site, member_ids = self._site, set(epoch.sector.node_ids)
+        sector = next(item for item in site.sectors if item.id == epoch.sector.id)
+        removed_ids = member_ids & {*site.removed_node_ids, *site.destroyed_node_ids}
+        absent_ids = self._absent_ids & (member_ids.union(sector.node_ids) - removed_ids)
+        if (absent_ids and removed_ids) or len(absent_ids & member_ids) > 1:
+            name = site.get_node(min(absent_ids)).name
+            raise ClusterError(
+                f"the copies of sector {sector.name} predate a change of its members, which cannot "
+                f"be completed without node {name}; nothing was changed. Start that node, if "
+                "necessary with an empty data directory. If its address is gone, run `polefuse "
+                f"site add-node` and `polefuse site replace-node {name} NEW --destroyed`, and then "
+                "restore without --without"
+            )
 
     def _validate_volumes(self) -> frozenset[str]:
         """Return the generations to replace. Raise ClusterError if the volumes do not fit."""
@@ -277,7 +314,8 @@ class SiteRestore:
                 self._directory, site, site.sectors, self._timeout_s, absent_ids=self._absent_ids
             )
             target = add_retiring_replicas(site, operator.fetch_members())
-            if (target := reserve_ids(target, operator.fetch_epochs())) == site:
+            epochs = connection.client.fetch_epochs(list(self._statuses))
+            if (target := reserve_ids(target, [item.sector for item in epochs])) == site:
                 break
             successor = Configuration(seal_revision(target, site), connection.access)
             connection.commit_configuration(successor, connection.fetch_view())
@@ -289,43 +327,3 @@ class SiteRestore:
         wait_for_sectors(connection.refresh_state, sector_ids, (), self._report)
         if any(sector.retiring for sector in connection.site.sectors):
             self._report("Some replicas are still moving; `polefuse site apply` waits for them")
-
-
-def add_retiring_replicas(site: Site, members: Mapping[int, tuple[int, ...]]) -> Site:
-    """Return site with each node in members that no longer hosts its sector in sector.retiring.
-
-    members is by sector ID. An epoch can change only with the votes of its members, unless they are
-    declared destroyed, as the removed ones are here.
-    """
-    sectors, destroyed_ids = [], dict.fromkeys(site.destroyed_node_ids)
-    for sector in site.sectors:
-        hosts = {replica.node for replica in sector.replicas + sector.retiring}
-        absent_ids = [node for node in members[sector.id] if node not in {*hosts, *destroyed_ids}]
-        destroyed_ids |= dict.fromkeys(node for node in absent_ids if node in site.removed_node_ids)
-        recalled = (Replica(node, 0) for node in absent_ids if node not in destroyed_ids)
-        sectors.append(replace(sector, retiring=(*sector.retiring, *recalled)))
-    return replace(site, sectors=tuple(sectors), destroyed_node_ids=tuple(destroyed_ids))
-
-
-def reserve_ids(site: Site, epochs: Collection[SectorEpoch]) -> Site:
-    """Return site with the IDs that only epochs have listed as removed, since results have them.
-
-    That happens if a change ran while the backups were made.
-    """
-    intersection_ids = {key for item in site.sectors for key in item.used_intersection_ids}
-    pole_ids = {key for item in site.sectors for key in item.used_pole_ids}
-    sectors = []
-    for sector in site.sectors:
-        copies = [epoch.sector for epoch in epochs if epoch.sector.id == sector.id]
-        lost_ids = {key for item in copies for key in item.used_intersection_ids} - intersection_ids
-        lost_pole_ids = {key for item in copies for key in item.used_pole_ids} - pole_ids
-        intersection_ids |= lost_ids
-        pole_ids |= lost_pole_ids
-        sectors.append(
-            replace(
-                sector,
-                removed_intersection_ids=(*sector.removed_intersection_ids, *sorted(lost_ids)),
-                removed_pole_ids=(*sector.removed_pole_ids, *sorted(lost_pole_ids)),
-            )
-        )
-    return replace(site, sectors=tuple(sectors))

@@ -187,6 +187,13 @@ def _apply_step(connection: SiteConnection, step: Site, moving_ids: set[int]) ->
         check_move(step, previous.get(sector.id), sector, view)
     added = [sector for sector in changed if sector.id not in previous]
     new_ids = [sector.id for sector in added]
+    for node, status in view.statuses.items():
+        if stored_ids := status.stored_histories.keys() & new_ids:
+            raise ClusterError(
+                f"node {node.name} has results of a sector {min(stored_ids)} that the site file "
+                "lacks, so nothing was changed. Run `polefuse site restore`, which adds that "
+                f"sector again, or move sector-{min(stored_ids)} out of each data directory"
+            )
     # The command that added these may have run in another copy of the directory.
     unstarted_ids = [s.id for s in changed if s.retiring and view.can_start_sector(s.id)]
     try:

@@ -104,24 +104,25 @@ class _SectorJob:
         absent = FrameSet((first_frame, max(stop_frame, first_frame))).subtract(held)
         if (damaged := source.known.subtract(held)).bounds:
             return (
-                f"has no intact record of {_describe_frames(damaged)}; the node repairs them when "
+                f"has no intact record of {describe_frames(damaged)}; the node repairs them when "
                 "they are read from it"
             )
         if absent.count_frames():
-            return f"lacks {_describe_frames(absent)}; wait until `polefuse status` shows no lag"
+            return f"lacks {describe_frames(absent)}; wait until `polefuse status` shows no lag"
         if self.is_running and self._required_stop_frame is None:
             return f"saves no results from frame {source.stop_frame} on; see `polefuse status`"
         tail = FrameSet()
         tail.add_range(max(stop_frame, first_frame), self.run_end_frame - MAX_UNSAVED_FRAMES)
         if not self.is_running and (absent := tail.subtract(held)).bounds:
             return (
-                f"lacks {_describe_frames(absent)}, because the node lagged or had no peer when it "
+                f"lacks {describe_frames(absent)}, because the node lagged or had no peer when it "
                 "stopped; back up the other servers, or start the node and let it catch up"
             )
         return None
 
 
-def _describe_frames(frames: FrameSet) -> str:
+def describe_frames(frames: FrameSet) -> str:
+    """Return the count and the extent of the non-empty frames."""
     return f"{frames.count_frames()} frames from {frames.bounds[0]} to {frames.bounds[-1] - 1}"
 
 

@@ -31,6 +31,8 @@ from polefuse.storage.vote_log import VOTE_FILE_NAMES
 
 # This file names the instance of the directory from which the backup was made.
 _SOURCE_FILE_NAME: Final = "backup-source"
+# This file names the same instance in a way that chown and chmod do not change.
+_SOURCE_INODE_FILE_NAME: Final = "backup-source-inode"
 # This file holds the size and the modification time with which each history file was intact.
 _VERSIONS_FILE_NAME: Final = "backup-versions"
 _Versions = dict[str, tuple[int, int]]
@@ -42,9 +44,12 @@ def verify_continuation(source_path: Path, output_path: Path) -> None:
     """Raise InputError unless output_path holds no results, or source_path continues them."""
     if not any(output_path.glob("*.data")):
         return
-    source_file_path = output_path / _SOURCE_FILE_NAME
+    is_same_instance = any(
+        (output_path / name).exists() and (output_path / name).read_bytes() == content
+        for name, content in _identify_source(source_path).items()
+    )
     if not (
-        source_file_path.exists()
+        (output_path / _SOURCE_FILE_NAME).exists()
         and read_generation(output_path) == read_generation(source_path)
         # A node that starts on a backup deletes this marker.
         and (output_path / RESTORED_MARKER_NAME).exists()
@@ -52,7 +57,7 @@ def verify_continuation(source_path: Path, output_path: Path) -> None:
         and not source_path.with_name(RESTORED_MARKER_NAME).exists()
         and (
             _continues_history(source_path, output_path)
-            if source_file_path.read_bytes() == _identify_source(source_path)
+            if is_same_instance
             else _is_backup_expired(source_path, output_path)
         )
     ):
@@ -62,9 +67,18 @@ def verify_continuation(source_path: Path, output_path: Path) -> None:
         )
 
 
-def _identify_source(source_path: Path) -> bytes:
-    path = source_path / IDENTITY_FILE_NAME
-    return b"%d %b" % (path.stat().st_ctime_ns, path.read_bytes()) if path.exists() else b""
+def _identify_source(source_path: Path) -> dict[str, bytes]:
+    """Return by file name the contents with which a backup names the instance of source_path.
+
+    A node rewrites the identity file of a copy, so a reused inode has another modification time.
+    """
+    if not (path := source_path / IDENTITY_FILE_NAME).exists():
+        return {}
+    status, content = path.stat(), path.read_bytes()
+    return {
+        _SOURCE_FILE_NAME: b"%d %b" % (status.st_ctime_ns, content),
+        _SOURCE_INODE_FILE_NAME: b"%d %d %b" % (status.st_ino, status.st_mtime_ns, content),
+    }
 
 
 def _is_backup_expired(source_path: Path, output_path: Path) -> bool:
@@ -130,7 +144,8 @@ class SectorBackup:
     def _copy_frames(self) -> None:
         source, backup = self._source, self._backup
         replace_file(backup.path / RESTORED_MARKER_NAME, b"", SECRET_MODE)
-        replace_file(backup.path / _SOURCE_FILE_NAME, _identify_source(source.path), SECRET_MODE)
+        for name, content in _identify_source(source.path).items():
+            replace_file(backup.path / name, content, SECRET_MODE)
         # Also an empty one is written, so that it replaces the file of any directory below a copy.
         generation = f"{read_generation(source.path)}\n"
         replace_file(backup.path / GENERATION_FILE_NAME, generation, SECRET_MODE)

@@ -1,5 +1,6 @@
 """polefuse import-volume."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -21,12 +22,16 @@ def run_command(
     ] = False,
 ) -> None:
     """Add a volume's results to a stopped node, for the frames that read as lost."""
-    if not (sectors := import_volumes(volume, data, omit_unknown)):
+    summary = import_volumes(volume, data, omit_unknown)
+    if not (summary.sectors or summary.problems):
         names = " or ".join(map(str, volume))
         raise InputError(f"{names} holds none of the sectors of {data}; use another node")
-    for item in sectors:
-        omission = f", without intersections {item.omitted_ids}" if item.omitted_ids else ""
+    for item in summary.sectors:
         print(
-            f"Sector {item.sector}: imported {item.imported_frame_count:,} frames{omission}; "
+            f"Sector {item.sector}: imported {item.imported.count_frames():,} frames; "
             f"{item.lost_frame_count:,} are still lost"
         )
+    for problem in summary.problems:
+        print(f"error: the import is incomplete: {problem}", file=sys.stderr)
+    if summary.problems:
+        raise typer.Exit(1)

@@ -17,6 +17,7 @@ from polefuse.cli.admin_options import (
 )
 from polefuse.cli.server_addresses import ShardSizeOption
 from polefuse.config import pole_edits, site_edits
+from polefuse.config.intersection_ids import find_start_id
 from polefuse.config.shards import group_sectors
 from polefuse.config.site import MAX_POLE_LATENCY_MS, Pole, Site
 from polefuse.errors import InputError
@@ -37,7 +38,9 @@ def add_intersections(
     from polefuse.config.pole_table import add_pole_table
 
     def add_rows(current: Site) -> Site:
-        sectors = add_pole_table(current.radio_sectors, poles, budget_mbit_s)
+        sectors = add_pole_table(
+            current.radio_sectors, poles, budget_mbit_s, find_start_id(current)
+        )
         shards = group_sectors(sectors, current.nodes, sectors_per_shard, current.zone_links)
         return site_edits.set_sectors(current, shards)
 

@@ -50,7 +50,7 @@ def restore_site(
     directory = SiteDirectory(site)
     with exit_on_cluster_error():
         restore = SiteRestore(directory, report_progress, without_data, absent_names or ())
-        for line in restore.describe_credentials():
+        for line in (*restore.describe_recovered_settings(), *restore.describe_credentials()):
             report_progress(line)
         if not (new_credentials or keep_credentials):
             raise InputError(_CHOICE_MESSAGE)
@@ -62,7 +62,8 @@ def restore_site(
         restore.restore_site(new_credentials)
     report_progress(
         f"The site is restored, at revision {restore.connection.site.revision}. Copy site.toml, "
-        "access.json and ca.pem to every server, and start new backups."
+        "access.json and ca.pem to every server, and start new backups. To add an intersection "
+        "again that the restore lacks, give its ID in the column former_intersection_id."
     )
     if new_credentials:
         report_progress(

@@ -48,8 +48,10 @@ class Configuration(Record, frozen=True):
         """Return whether both documents are those of other, or follow them."""
         return descends_from(self.site, other.site) and descends_from(self.access, other.access)
 
-    def start_generation(self, access: AccessList, frame: int) -> "Configuration":
-        """Return the first configuration of a new generation, with the content of access.
+    def start_generation(
+        self, access: AccessList, frame: int, site: Site | None = None
+    ) -> "Configuration":
+        """Return the first configuration of a new generation, with the content of access and site.
 
         Frames pass faster than changes are decided, so a revision that grows with the current
         frame also exceeds those of the generations of which this configuration has no record.
@@ -58,7 +60,7 @@ class Configuration(Record, frozen=True):
         highest_revision = max(self.site.revision, self.access.revision)
         if revision <= highest_revision + 1:
             revision = highest_revision + _FALLBACK_REVISION_STEP
-        site = replace(self.site, generation=secrets.token_hex(8))
+        site = replace(site or self.site, generation=secrets.token_hex(8))
         return Configuration(
             seal_restored_revision(site, self.site, revision),
             seal_restored_revision(access, self.access, revision),
@@ -98,7 +100,7 @@ class SectorEpoch(Record, frozen=True):
     revision: int
     sector: Sector
     retention_frames: int
-    routing: str
+    node_ids: frozenset[int]  # that this epoch or an earlier one names
 
 
 def derive_node_token(root_key: bytes) -> str:

@@ -33,6 +33,7 @@ from polefuse.errors import InputError
 
 _REQUIRED_COLUMNS: Final = ("name", "intersection", "sector", "latitude", "longitude", "heading")
 _CENTRE_COLUMNS: Final = ("intersection_latitude", "intersection_longitude")
+_FORMER_ID_COLUMN: Final = "former_intersection_id"
 _ALIASES: Final = {
     "pole": "name",
     "pole_name": "name",
@@ -55,23 +56,25 @@ _MAX_FACING_ERROR_RAD: Final = math.radians(15)
 
 
 def add_pole_table(
-    sectors: Sequence[Sector], path: Path, budget_mbit_s: float = 20.0
+    sectors: Sequence[Sector], path: Path, budget_mbit_s: float = 20.0, start_id: int | None = None
 ) -> list[Sector]:
     """Return sectors with the intersections of the CSV file at path appended.
 
     A row names its sector; an unknown name creates an unplaced sector with budget_mbit_s. An
-    intersection cell that is a number is also the ID. Other IDs follow the highest in use.
+    intersection cell that is a number is also the ID, unless the column former_intersection_id
+    gives one. Other IDs are the free ones from start_id, or else follow the highest in use.
     """
     if not 0 < budget_mbit_s < math.inf:
         raise InputError(f"budget_mbit_s = {budget_mbit_s}: expected a positive number")
+    optional_columns = (*_CENTRE_COLUMNS, _FORMER_ID_COLUMN)
     table = read_csv_table(
-        path, _REQUIRED_COLUMNS, _CENTRE_COLUMNS, aliases=_ALIASES, max_bytes=_MAX_FILE_BYTES
+        path, _REQUIRED_COLUMNS, optional_columns, aliases=_ALIASES, max_bytes=_MAX_FILE_BYTES
     )
     sector_names = _read_names(table, "sector")
     by_id = {sector.id: sector for sector in sectors}
     ids_by_name = {_normalize_name(sector.name): sector.id for sector in sectors}
     pole_counts = Counter({sector.id: len(sector.poles) for sector in sectors})
-    for rows, intersection in _read_intersections(table, sectors):
+    for rows, intersection in _read_intersections(table, sectors, start_id):
         name = sector_names[rows[0]]
         for row in rows:
             if _normalize_name(sector_names[row]) != _normalize_name(name):
@@ -225,8 +228,26 @@ def _group_rows(names: list[str]) -> dict[str, list[int]]:
     return rows_by_name
 
 
+def _read_former_ids(table: CsvTable, rows_by_name: dict[str, list[int]]) -> dict[str, int]:
+    """Return the IDs in the column former_intersection_id by the keys of rows_by_name."""
+    if not table.has_column(_FORMER_ID_COLUMN):
+        return {}
+    texts, ids = table.get_texts(_FORMER_ID_COLUMN), {}
+    for key, rows in rows_by_name.items():
+        for row in rows:
+            if texts[row] != texts[rows[0]]:
+                problem = f"the intersection's first row has {texts[rows[0]]!r:.50}"
+                raise table.build_error(row, _FORMER_ID_COLUMN, problem)
+        if (former_id := _parse_id(texts[rows[0]])) is not None:
+            ids[key] = former_id
+        elif texts[rows[0]]:
+            problem = f"expected an integer from 0 to {MAX_ID}, or an empty cell"
+            raise table.build_error(rows[0], _FORMER_ID_COLUMN, problem)
+    return ids
+
+
 def _read_intersections(
-    table: CsvTable, sectors: Sequence[Sector]
+    table: CsvTable, sectors: Sequence[Sector], start_id: int | None
 ) -> Iterator[tuple[list[int], Intersection]]:
     """Yield each new intersection with its rows of table."""
     existing = [item for sector in sectors for item in sector.intersections]
@@ -234,9 +255,12 @@ def _read_intersections(
     centres, names = _read_centres(table), _read_names(table, "intersection")
     rows_by_name = _group_rows(names)
     named_ids = {key: value for key in rows_by_name if (value := _parse_id(key)) is not None}
+    named_ids |= _read_former_ids(table, rows_by_name)
     used_ids = {key for sector in sectors for key in sector.used_intersection_ids}
     used_names = {_normalize_name(item.name) for item in existing}
-    free_ids = itertools.count(max([*used_ids, *named_ids.values()], default=-1) + 1)
+    taken_ids = {*used_ids, *named_ids.values()}
+    candidates = itertools.count(max(taken_ids, default=-1) + 1 if start_id is None else start_id)
+    free_ids = (key for key in candidates if key not in taken_ids)
     for key, rows in rows_by_name.items():
         intersection_id = named_ids[key] if key in named_ids else next(free_ids)
         if key in used_names or intersection_id in used_ids:

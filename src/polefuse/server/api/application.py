@@ -131,7 +131,7 @@ def build_application(
     router.add_put("/v1/admin/proposal", require_role({"admin"}, node.put_proposal))
     router.add_put("/v1/admin/restore", require_role({"admin"}, node.put_restore))
     router.add_put("/v1/admin/permits", require_role({"admin"}, results.put_permits))
-    router.add_route("GET", "/v1/admin/epochs/{sector}", require_role({"admin"}, results.get_epoch))
+    router.add_route("GET", "/v1/admin/epochs", require_role({"admin"}, node.get_epochs))
     router.add_put("/v1/admin/bundles", require_role({"admin"}, bundles.put_bundle))
     router.add_route(
         "GET",

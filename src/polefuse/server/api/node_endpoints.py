@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 from http import HTTPStatus
+from pathlib import Path
 from typing import Final
 
 import msgspec
@@ -15,6 +16,7 @@ from polefuse.server.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from polefuse.server.api.openapi import Health, Revisions, build_openapi
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
+from polefuse.server.disk.stored_epochs import read_stored_epochs
 from polefuse.server.runtime.control import RequestKind, SupervisorChannel
 from polefuse.server.runtime.worker_configuration import WorkerConfiguration
 from polefuse.server.status.reporter import StatusReporter
@@ -54,6 +56,7 @@ class NodeEndpoints:
         throttle: BackgroundThrottle,
         get_served_revision: Callable[[], int],
         is_behind: Callable[[], bool],
+        data_path: Path,
     ) -> None:
         self.configuration = configuration
         self._status = status
@@ -61,6 +64,7 @@ class NodeEndpoints:
         self._throttle = throttle
         self._get_served_revision = get_served_revision
         self._is_behind = is_behind
+        self._data_path = data_path
         self._is_access_list_current = False
 
     async def wait_for_access_list(self) -> None:
@@ -151,6 +155,16 @@ class NodeEndpoints:
         """Move to the request's generation. That restarts the workers, and so ends the request."""
         await self._forward_request(RequestKind.RESTORE, request)
         return self._build_revisions()
+
+    async def get_epochs(self, request: web.Request) -> web.StreamResponse:
+        """Answer with the newest SectorEpoch of each sector in the data directory."""
+        identity = self.configuration.site.compute_identity()
+        try:
+            epochs = await asyncio.to_thread(read_stored_epochs, self._data_path, identity)
+        except OSError as error:
+            message = f"cannot read the data directory: {error}"
+            raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message) from None
+        return await self._send_document(request, msgspec.json.encode(epochs))
 
     async def get_vote(self, request: web.Request) -> web.StreamResponse:
         """Answer with this node's state in the round on the next configuration."""

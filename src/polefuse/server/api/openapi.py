@@ -286,11 +286,11 @@ _OPERATIONS: Final = (
         request_type=Proposal,
     ),
     _Operation(
-        "getEpoch",
-        "/v1/admin/epochs/{sector}",
-        "The newest settings that this replica's sector has decided. Needs an admin token.",
-        SectorEpoch | None,
-        (400, 401, 403, 404, 421, 503),
+        "getEpochs",
+        "/v1/admin/epochs",
+        "The newest settings of each sector in the data directory. Needs an admin token.",
+        list[SectorEpoch],
+        (401, 403, 503),
     ),
     _Operation(
         "putPermits",

@@ -12,7 +12,6 @@ from typing import Final
 import msgspec
 from aiohttp import HttpVersion11, web
 
-from polefuse.config.configuration import SectorEpoch
 from polefuse.config.topology import SectorRoute, SiteTime
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, REPLICA_COUNT
 from polefuse.replication.interface import Permit, ReadAnswer, ReadStatus
@@ -22,7 +21,6 @@ from polefuse.results.row_records import BASIC_ROW_STREAM_TYPE, OUTCOME_STREAM_T
 from polefuse.results.row_stream import format_outcome_record
 from polefuse.results.selection import select_intersections
 from polefuse.sector.centres import find_centre_period, find_layout_period
-from polefuse.sector.settings import decode_settings
 from polefuse.server.api.authorization import SCOPE_KEY, require_scope
 from polefuse.server.api.live_subscriber import LiveSubscriber
 from polefuse.server.api.replay import Replay, is_after_removal
@@ -202,16 +200,6 @@ class ResultEndpoints:
         for sector, permit in permits.items():
             self._drivers[sector].apply_permit(permit)
         return build_json_response(permits)
-
-    async def get_epoch(self, request: web.Request) -> web.Response:
-        """Answer with the newest SectorEpoch of this replica, or with null if it has none."""
-        epoch = self._find_sector_driver(request).get_epoch(MAX_FRAME)
-        if epoch is None or not epoch.configuration.payload:
-            return build_json_response(None)
-        item = decode_settings(epoch.configuration)
-        return build_json_response(
-            SectorEpoch(item.revision, item.sector, item.retention_frames, item.routing)
-        )
 
     async def get_route(self, request: web.Request) -> web.Response:
         """Answer with the sector and the replicas of an intersection."""

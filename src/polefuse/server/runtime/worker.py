@@ -124,6 +124,7 @@ class _Worker:
             self._throttle,
             lambda: context.served_access_revision.value,
             lambda: self._is_behind,
+            context.data_directory.path,
         )
         self._synchronizer = ConfigurationSynchronizer(
             context, self._tls, self._supervisor, lambda: self._node.configuration

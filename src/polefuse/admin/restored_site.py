@@ -1,0 +1,142 @@
+"""Derives the site of a restore from the site file and the epochs in the data directories.
+
+The file may predate the data, and a change may have run while the backups were made.
+"""
+
+from collections.abc import Collection, Iterable, Iterator, Mapping
+
+from msgspec.structs import replace
+
+from polefuse.config.configuration import SectorEpoch
+from polefuse.config.placement import place_sectors
+from polefuse.config.site import SECONDS_PER_DAY, Intersection, Replica, Sector, Site
+from polefuse.config.site_validation import validate_site
+from polefuse.constants import FRAMES_PER_SECOND, REPLICA_COUNT
+from polefuse.errors import InputError
+
+
+def select_newest_epochs(epochs: Iterable[SectorEpoch]) -> dict[int, SectorEpoch]:
+    """Return the epoch with the highest revision by sector ID."""
+    return {item.sector.id: item for item in sorted(epochs, key=lambda item: item.revision)}
+
+
+def merge_epochs(site: Site, epochs: Collection[SectorEpoch]) -> Site:
+    """Return site with the sectors, later settings, IDs and retention period of epochs."""
+    if not epochs:
+        return site
+    newest, sectors = select_newest_epochs(epochs), []
+    for sector in site.sectors:
+        epoch = newest.pop(sector.id, None)
+        if epoch and epoch.revision > site.revision:
+            # The nodes that run, and the bundles that they have, are those of site.
+            sector = replace(
+                _extract_sector(site, epoch),
+                replicas=sector.replicas,
+                retiring=sector.retiring,
+                bundle_hashes=sector.bundle_hashes,
+            )
+        sectors.append(sector)
+    sectors += (_place_sector(site, _extract_sector(site, newest[key])) for key in sorted(newest))
+    merged = replace(site, sectors=tuple(sectors))
+    merged = reserve_ids(merged, [*site.sectors, *(epoch.sector for epoch in epochs)])
+    known_ids = {*(node.id for node in site.nodes), *site.removed_node_ids}
+    unknown_ids = sorted({node for epoch in epochs for node in epoch.node_ids} - known_ids)
+    merged = replace(
+        merged,
+        removed_node_ids=(*site.removed_node_ids, *unknown_ids),
+        destroyed_node_ids=(*site.destroyed_node_ids, *unknown_ids),
+    )
+    # A deletion is final, so not even a later revision of site shortens the period.
+    retention_frames = max(epochs, key=lambda epoch: epoch.revision).retention_frames
+    if retention_frames > site.retention_frames:
+        retention_days = retention_frames / (SECONDS_PER_DAY * FRAMES_PER_SECOND)
+        merged = replace(merged, retention_days=retention_days)
+    try:
+        validate_site(merged)
+    except InputError as error:
+        remedy = "Use a site directory of the same branch as the data"
+        if newest:
+            remedy = f"Move the directories of sectors {sorted(newest)} out of the data directories"
+        raise InputError(
+            f"the data directories contradict the site file ({error}); nothing was changed. "
+            + remedy
+        ) from None
+    return merged
+
+
+def describe_merge(site: Site, merged: Site) -> Iterator[str]:
+    """Yield one line for each difference between site and its result of merge_epochs."""
+    if merged.retention_days != site.retention_days:
+        yield (
+            f"The data has retention_days = {merged.retention_days:g}, which replaces the site "
+            f"file's {site.retention_days:g}"
+        )
+    previous = {sector.id: sector for sector in site.sectors}
+    for sector in merged.sectors:
+        if sector.id not in previous:
+            yield f"The data has sector {sector.name}, which is added to the site file"
+        elif sector != previous[sector.id]:
+            yield f"The data has later settings of sector {sector.name} than the site file"
+    if node_ids := sorted({*merged.removed_node_ids} - {*site.removed_node_ids}):
+        yield (
+            f"The data names nodes {node_ids}, which the site file lacks. They count as destroyed; "
+            "`polefuse import-volume` can add their results afterwards"
+        )
+
+
+def _extract_sector(site: Site, epoch: SectorEpoch) -> Sector:
+    """Invert fill_empty_sector and Site.resolve_ranges for the sector of epoch."""
+
+    def extract_intersection(item: Intersection) -> Intersection:
+        return replace(item, range_m=None) if item.range_m == site.range_m else item
+
+    sector = epoch.sector
+    items = (x for x in sector.intersections if x.id not in sector.removed_intersection_ids)
+    return replace(sector, intersections=tuple(map(extract_intersection, items)), retiring=())
+
+
+def _place_sector(site: Site, sector: Sector) -> Sector:
+    """Return sector with other replicas in place of those on nodes that site lacks."""
+    workers = {node.id: node.workers for node in site.trusted_nodes}
+    replicas = tuple(item for item in sector.replicas if item.worker < workers.get(item.node, 0))
+    if len(replicas) < REPLICA_COUNT:
+        sectors = (replace(sector, replicas=replicas),)
+        replicas = place_sectors(sectors, site.trusted_nodes, site.zone_links)[0].replicas
+    return replace(sector, replicas=replicas)
+
+
+def add_retiring_replicas(site: Site, members: Mapping[int, tuple[int, ...]]) -> Site:
+    """Return site with each node in members that no longer hosts its sector in sector.retiring.
+
+    members is by sector ID. An epoch can change only with the votes of its members, unless they are
+    declared destroyed, as the removed ones are here.
+    """
+    sectors, destroyed_ids = [], dict.fromkeys(site.destroyed_node_ids)
+    for sector in site.sectors:
+        hosts = {replica.node for replica in sector.replicas + sector.retiring}
+        absent_ids = [node for node in members[sector.id] if node not in {*hosts, *destroyed_ids}]
+        destroyed_ids |= dict.fromkeys(node for node in absent_ids if node in site.removed_node_ids)
+        recalled = (Replica(node, 0) for node in absent_ids if node not in destroyed_ids)
+        sectors.append(replace(sector, retiring=(*sector.retiring, *recalled)))
+    return replace(site, sectors=tuple(sectors), destroyed_node_ids=tuple(destroyed_ids))
+
+
+def reserve_ids(site: Site, versions: Collection[Sector]) -> Site:
+    """Return site with the IDs that only versions of its sectors have listed as removed."""
+    intersection_ids = {key for item in site.sectors for key in item.used_intersection_ids}
+    pole_ids = {key for item in site.sectors for key in item.used_pole_ids}
+    sectors = []
+    for sector in site.sectors:
+        copies = [item for item in versions if item.id == sector.id]
+        lost_ids = {key for item in copies for key in item.used_intersection_ids} - intersection_ids
+        lost_pole_ids = {key for item in copies for key in item.used_pole_ids} - pole_ids
+        intersection_ids |= lost_ids
+        pole_ids |= lost_pole_ids
+        sectors.append(
+            replace(
+                sector,
+                removed_intersection_ids=(*sector.removed_intersection_ids, *sorted(lost_ids)),
+                removed_pole_ids=(*sector.removed_pole_ids, *sorted(lost_pole_ids)),
+            )
+        )
+    return replace(site, sectors=tuple(sectors))

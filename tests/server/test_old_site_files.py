@@ -1,0 +1,146 @@
+"""A restore takes from the data what an old site file lacks."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from polefuse.admin.restored_site import describe_merge, merge_epochs
+from polefuse.config.configuration import SectorEpoch
+from polefuse.config.pole_edits import fill_empty_sector, record_removals, remove_intersections
+from polefuse.errors import InputError
+from tests.support.process_cluster import find_free_port
+from tests.support.server import lost_changes
+from tests.support.server.histories import NAMES, restart_nodes
+from tests.support.server.intersection_tables import add_intersection, write_intersection_table
+from tests.support.server.lost_changes import (
+    create_copies,
+    replace_directory,
+    replace_machines,
+    restore_site,
+)
+from tests.support.sites import build_nodes, build_test_site
+
+cluster = lost_changes.cluster
+
+LATER = replace(build_test_site(2, 2, build_nodes(3)), revision=5, retention_days=30.0)
+OLD = replace(LATER, sectors=LATER.sectors[:1], revision=2, retention_days=1.0)
+
+
+def build_epochs(site):
+    return [
+        SectorEpoch(
+            site.revision,
+            site.resolve_ranges(fill_empty_sector(sector)),
+            site.retention_frames,
+            frozenset(sector.node_ids),
+        )
+        for sector in site.sectors
+    ]
+
+
+@pytest.mark.parametrize("range_m", [None, 100.0])
+@pytest.mark.parametrize("removed_ids", [(), (0,), (2, 3)])
+def test_later_epochs_reproduce_their_site(removed_ids, range_m):
+    later = replace(
+        record_removals(LATER, remove_intersections(LATER, removed_ids)), range_m=range_m
+    )
+    epochs = [*build_epochs(later), *build_epochs(OLD)]
+    assert replace(merge_epochs(replace(OLD, range_m=range_m), epochs), revision=5) == later
+
+
+@pytest.mark.parametrize(("retention_days", "expected_days"), [(1.0, 30.0), (60.0, 60.0)])
+def test_later_site_file_keeps_its_sectors_and_shortens_no_retention(retention_days, expected_days):
+    site = record_removals(LATER, remove_intersections(LATER, [0]))
+    site = replace(site, revision=6, retention_days=retention_days)
+    merged = merge_epochs(site, build_epochs(LATER))
+    assert merged == replace(site, retention_days=expected_days)
+    assert len([*describe_merge(site, merged)]) == (retention_days != expected_days)
+
+
+def test_forgotten_sector_on_an_unknown_node_is_placed_on_known_nodes():
+    sector = LATER.sectors[1]
+    sector = replace(sector, replicas=(replace(sector.replicas[0], node=7), *sector.replicas[1:]))
+    merged = merge_epochs(OLD, build_epochs(replace(LATER, sectors=(sector,))))
+    assert (merged.sectors[1].node_ids, merged.sectors[1].phase_ms) == ((0, 1, 2), sector.phase_ms)
+    assert merged.removed_node_ids == merged.destroyed_node_ids == (7,)
+
+
+def test_forgotten_sector_with_reused_ids_is_refused():
+    epochs = build_epochs(replace(LATER, sectors=(replace(LATER.sectors[0], id=1),)))
+    with pytest.raises(InputError, match=r"sectors \[1\] out of the data directories"):
+        merge_epochs(OLD, epochs)
+
+
+def add_node(cluster):
+    cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}", "--workers", 1)
+    cluster.start_node("n3", cluster.directory.path)
+
+
+def assert_results_reread(cluster, url, intersection, results):
+    for frame, expected in results.items():
+        path = f"/v1/intersections/{intersection}/results/{frame}"
+        assert cluster.fetch_saved(url, path) == expected
+
+
+@pytest.mark.processes
+def test_restore_takes_retention_sectors_and_members_from_the_data(cluster, monkeypatch):
+    shutil.copytree(cluster.directory.path, cluster.path / "site-early")
+    cluster.directory.save_site(replace(cluster.site, retention_days=4000.0))
+    cluster.run_command("site", "apply")
+    added_id = add_intersection(cluster, "Elm", 0.01, sector_name="North")
+    expected_intersections = list(cluster.site.iterate_intersections())
+    add_node(cluster)
+    cluster.wait_until_ready()
+    cluster.run_command("site", "drain-node", "n2")
+    results = cluster.receive_results(cluster.get_urls(1)[0], added_id, 5)
+    create_copies(cluster)
+    cluster.kill_node("n3")
+    replace_directory(cluster, "site-copy", "site-early")
+    for name in NAMES:
+        (cluster.path / f"{name}-copy").mkdir(exist_ok=True)
+        (cluster.path / f"{name}-copy/configuration.json").unlink(missing_ok=True)
+    replace_machines(cluster, monkeypatch)
+    message = restore_site(cluster)
+    assert "retention_days = 4000" in message and "sector North" in message
+    assert (cluster.site.retention_days, cluster.site.removed_node_ids) == (4000, (3,))
+    assert list(cluster.site.iterate_intersections()) == expected_intersections
+    assert cluster.receive_results(cluster.get_urls(1)[0], added_id, 5)
+    assert_results_reread(cluster, cluster.site.get_node("n2").get_api_url(), added_id, results)
+
+
+@pytest.mark.processes
+def test_new_sector_does_not_start_on_the_directory_of_a_forgotten_one(cluster):
+    cluster.receive_results(cluster.get_urls()[0], 0, 35)
+    with restart_nodes(cluster, ["n0"]):
+        shutil.copytree(cluster.path / "n0/sector-0", cluster.path / "n0/sector-1")
+    table = write_intersection_table(cluster, "Elm", 0.01, sector_name="North")
+    refusal = cluster.run_command("site", "add-intersections", table, expected_status=1)
+    assert "move sector-1 out" in refusal.stderr and len(cluster.site.sectors) == 1
+
+
+@pytest.mark.processes
+def test_copies_from_before_a_replacement_are_restored_without_a_second_server(
+    cluster, monkeypatch
+):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 5)
+    create_copies(cluster)
+    add_node(cluster)
+    cluster.wait_until_ready()
+    cluster.run_command("site", "replace-node", "n0", "n3")
+    cluster.kill_node("n0")
+    cluster.kill_node("n1")
+    cluster.installed_path = shutil.copytree(cluster.directory.path, cluster.path / "installed-2")
+    with restart_nodes(cluster, ["n2", "n3"]):
+        monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(cluster.path / "new-host"))
+        replace_directory(cluster, "n2", "n2-copy")
+        shutil.rmtree(cluster.path / "n3")
+    message = restore_site(cluster, "--without", "n1", expected_status=1)
+    assert "nothing was changed" in message and not cluster.site.generation
+    cluster.run_command("site", "add-node", "n4", f"127.0.0.1:{find_free_port()}", "--workers", 1)
+    cluster.start_node("n4", cluster.directory.path)
+    cluster.wait_until_ready("/healthz")
+    cluster.run_command("site", "replace-node", "n1", "n4", "--destroyed", expected_status=1)
+    restore_site(cluster)
+    assert cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    assert_results_reread(cluster, cluster.get_urls()[0], 0, results)
