@@ -94,11 +94,11 @@ def test_update_copies_only_new_results_and_drops_expired_ones(paths):
 
 def test_backup_continues_after_chown(paths):
     data, backup = paths
+    save_entries(data, LATER_ENTRIES)
     path = data / "sector-1/identity"
     changed_ns = path.stat().st_ctime_ns
     while path.stat().st_ctime_ns == changed_ns:
         os.chown(path, os.geteuid(), -1)
-    save_entries(data, LATER_ENTRIES)
     assert back_up_node(data, backup).problems == []
     assert read_listed_entries(backup) == ALL_ENTRIES
 

@@ -7,7 +7,13 @@ from msgspec.structs import replace
 
 from polefuse.admin.restored_site import describe_merge, merge_epochs
 from polefuse.config.configuration import SectorEpoch
-from polefuse.config.pole_edits import fill_empty_sector, record_removals, remove_intersections
+from polefuse.config.pole_edits import (
+    fill_empty_sector,
+    record_removals,
+    remove_intersections,
+    remove_poles,
+)
+from polefuse.config.site import merge_sectors
 from polefuse.errors import InputError
 from tests.support.process_cluster import find_free_port
 from tests.support.server import lost_changes
@@ -56,6 +62,19 @@ def test_later_site_file_keeps_its_sectors_and_shortens_no_retention(retention_d
     merged = merge_epochs(site, build_epochs(LATER))
     assert merged == replace(site, retention_days=expected_days)
     assert len([*describe_merge(site, merged)]) == (retention_days != expected_days)
+
+
+@pytest.mark.parametrize("revision", [2, 5])
+def test_ids_stay_with_their_sector_of_a_shard(revision):
+    first, second = LATER.sectors
+    whole = replace(LATER, sectors=merge_sectors([first, replace(second, shard=first.id)]))
+    later = record_removals(whole, remove_poles(whole, [second.poles[0].id]))
+    # This site has the removal, but lacks one intersection of each sector.
+    site = replace(remove_intersections(later, [1, 3]), revision=revision)
+    merged = merge_epochs(site, build_epochs(later))
+    for actual, expected in zip(merged.radio_sectors, later.radio_sectors, strict=True):
+        assert sorted(actual.used_pole_ids) == sorted(expected.used_pole_ids)
+        assert sorted(actual.used_intersection_ids) == sorted(expected.used_intersection_ids)
 
 
 def test_forgotten_sector_on_an_unknown_node_is_placed_on_known_nodes():
@@ -120,9 +139,7 @@ def test_new_sector_does_not_start_on_the_directory_of_a_forgotten_one(cluster):
 
 
 @pytest.mark.processes
-def test_copies_from_before_a_replacement_are_restored_without_a_second_server(
-    cluster, monkeypatch
-):
+def test_copies_from_before_a_replacement_are_restored_after_a_second_one(cluster, monkeypatch):
     results = cluster.receive_results(cluster.get_urls()[0], 0, 5)
     create_copies(cluster)
     add_node(cluster)

@@ -3,13 +3,14 @@
 The file may predate the data, and a change may have run while the backups were made.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
 from polefuse.config.configuration import SectorEpoch
 from polefuse.config.placement import place_sectors
-from polefuse.config.site import SECONDS_PER_DAY, Intersection, Replica, Sector, Site
+from polefuse.config.site import SECONDS_PER_DAY, Intersection, Replica, Sector, Site, merge_sectors
 from polefuse.config.site_validation import validate_site
 from polefuse.constants import FRAMES_PER_SECOND, REPLICA_COUNT
 from polefuse.errors import InputError
@@ -125,9 +126,13 @@ def reserve_ids(site: Site, versions: Collection[Sector]) -> Site:
     """Return site with the IDs that only versions of its sectors have listed as removed."""
     intersection_ids = {key for item in site.sectors for key in item.used_intersection_ids}
     pole_ids = {key for item in site.sectors for key in item.used_pole_ids}
+    known_ids = {sector.id for sector in site.radio_sectors}
+    groups = defaultdict[int, list[Sector]](list)  # by the radio sector that reserves their IDs
+    for item in (item for version in versions for item in version.radio_sectors):
+        groups[item.id if item.id in known_ids else item.shard_id].append(item)
     sectors = []
-    for sector in site.sectors:
-        copies = [item for item in versions if item.id == sector.id]
+    for sector in site.radio_sectors:
+        copies = groups[sector.id]
         lost_ids = {key for item in copies for key in item.used_intersection_ids} - intersection_ids
         lost_pole_ids = {key for item in copies for key in item.used_pole_ids} - pole_ids
         intersection_ids |= lost_ids
@@ -139,4 +144,4 @@ def reserve_ids(site: Site, versions: Collection[Sector]) -> Site:
                 removed_pole_ids=(*sector.removed_pole_ids, *sorted(lost_pole_ids)),
             )
         )
-    return replace(site, sectors=tuple(sectors))
+    return replace(site, sectors=merge_sectors(sectors))
