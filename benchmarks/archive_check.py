@@ -17,9 +17,10 @@ from pathlib import Path
 
 import numpy as np
 
-from polefuse.archive.catalog import Catalog, get_array
+from polefuse.archive.catalog import Catalog
 from polefuse.archive.layout import MINUTE_FRAMES, Unit
 from polefuse.archive.store import Store
+from polefuse.archive.units import get_array
 from polefuse.cli.client_options import run_with_client
 from polefuse.constants import FRAMES_PER_SECOND
 

@@ -26,7 +26,6 @@ import numpy as np
 import psutil
 import pyarrow as pa
 
-from polefuse.archive.compaction import sum_episodes
 from polefuse.archive.layout import (
     CONFLICT_MEASURES,
     DAY_FRAMES,
@@ -39,6 +38,7 @@ from polefuse.archive.layout import (
     get_intersections_path,
 )
 from polefuse.archive.store import Store
+from polefuse.archive.units import sum_episodes
 from polefuse.archive.writer import compile_archive_kernels
 from polefuse.parallel import count_cores
 from polefuse.results.batches import decode_batch

@@ -19,3 +19,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A file of the archive of {{ $labels.instance }} is damaged; its log names the file"
+      - alert: PolefuseArchiveMapUnusable
+        expr: polefuse_archive_unusable_maps > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} counts {{ $value }} intersections without their map; its log names them"

@@ -1,9 +1,14 @@
 """Flushing files and directory entries to stable storage."""
 
+import errno
 import fcntl
 import os
 import sys
 from pathlib import Path
+from typing import Final
+
+# FAT and some network file systems have no hard links.
+_NO_HARD_LINK_ERRORS: Final = (errno.EPERM, errno.EACCES, errno.ENOSYS, errno.ENOTSUP, errno.EMLINK)
 
 
 def sync_file(descriptor: int) -> None:
@@ -39,10 +44,11 @@ def publish_file(source: Path, target: Path) -> None:
         sync_file(file.fileno())
     try:
         target.hardlink_to(source)
-    except FileExistsError:
-        raise
-    except OSError:  # FAT and some network file systems have no hard links.
-        target.touch(exist_ok=False)
+    except OSError as error:
+        if error.errno not in _NO_HARD_LINK_ERRORS:
+            raise
+        if os.path.lexists(target):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), str(target)) from None
         source.replace(target)
     source.unlink(missing_ok=True)
     sync_directory(target.parent)

@@ -235,3 +235,15 @@ def test_sector_without_its_list_of_intersections_is_not_left_out(archive, tmp_p
     copy = Archive(str(shutil.copytree(archive.location, tmp_path / "a")))
     shutil.rmtree(tmp_path / "a/intersections")
     assert "intersections/shard-0-* is missing" in copy.get_error("conflicts", "--rank=rate")
+
+
+@pytest.mark.parametrize("offsets", [(-8000, -1000), (-8000, 9000), (-18000, -1000)])
+def test_deleted_quarter_hour_of_a_merged_day_is_unobserved(archive, tmp_path, offsets):
+    copy = Archive(str(shutil.copytree(archive.location, tmp_path / "a")))
+    for table in ("passages", "coverage"):
+        (tmp_path / f"a/{table}/date=2024-10-03/shard=0/2345.parquet").unlink()
+    period = f"--from={MIDNIGHT + offsets[0]}", f"--to={MIDNIGHT + offsets[1]}"
+    rows = copy.run_query("counts", *period, "--intersection=id:0", "--movement=left")
+    values = {row["bin_start"][11:16]: (row["volume"], row["observed_share"]) for row in rows}
+    assert values.pop("23:45") == ("", "0")
+    assert all(share == "1" for _, share in values.values())

@@ -1,5 +1,6 @@
 """Whatever interrupts or repeats the writer, the archive ends with the same files."""
 
+import contextlib
 import errno
 import itertools
 import shutil
@@ -10,7 +11,7 @@ import duckdb
 import pytest
 from msgspec.structs import replace
 
-from polefuse.archive.layout import DAY_FRAMES, QUARTER_FRAMES, create_archive
+from polefuse.archive.layout import DAY_FRAMES, QUARTER_FRAMES, Unit, create_archive
 from polefuse.archive.store import Store, StoreError
 from polefuse.client.connection import HistoryGap
 from polefuse.errors import InputError
@@ -42,7 +43,7 @@ class InterruptedStore(Store):
     def create_file(self, path, content):
         if not next(self._steps):
             self._interrupt()
-        super().create_file(path, content)
+        return super().create_file(path, content)
 
     def delete_file(self, path):
         if not next(self._steps):
@@ -248,3 +249,47 @@ def test_worst_conflicts_of_several_sectors_are_the_first_of_all(tmp_path):
     assert len(rows) == 18
     for limit in (1, 4, 30):
         assert archive.run_query("conflicts", f"--limit={limit}") == rows[:limit]
+
+
+@pytest.mark.parametrize("table", ["passages", "counts", "conflicts", "coverage"])
+def test_minutes_outlast_an_empty_file_of_their_quarter_hour(
+    tmp_path, read_events, expected_files, table
+):
+    path = tmp_path / "a" / Unit(MIDNIGHT - QUARTER_FRAMES, QUARTER_FRAMES, 0).get_path(table)
+    archive = Archive(str(tmp_path / "a"))
+    writer = archive.write_period(read_events, PERIOD[:600])
+    frames = writer.get_missing_frames()
+    path.parent.mkdir(parents=True)
+    path.touch()
+    writer.write_minute(frames, read_events(frames))
+    archive.write_period(read_events, PERIOD)
+    assert read_files(tmp_path / "a") == expected_files
+
+
+@pytest.mark.parametrize("is_lost_first", [True, False])
+def test_minute_that_is_written_both_lost_and_served_has_the_served_rows(
+    tmp_path, read_events, is_lost_first
+):
+    """The first writer is overtaken by the second, or killed, before each of its steps."""
+    minute, expected = PERIOD[:600], Archive(str(tmp_path / "expected"))
+    expected.write_period(read_events, minute)
+
+    def read_gap(frames):
+        return [HistoryGap("lost", frames.start, frames.stop)]
+
+    def kill_process():
+        raise KilledError
+
+    first, second = (read_gap, read_events) if is_lost_first else (read_events, read_gap)
+    for step_count, is_killed in itertools.product(range(2, 6), {False, is_lost_first}):
+        archive = Archive(str(tmp_path / f"{step_count}-{is_killed}"))
+        write_second = partial(archive.write_period, second, minute)
+        store = InterruptedStore(
+            archive.location, step_count, kill_process if is_killed else write_second
+        )
+        writer = archive.open_writer(minute.start, store=store)
+        frames = writer.get_missing_frames()
+        with contextlib.suppress(KilledError):
+            writer.write_minute(frames, first(frames))
+        write_second()
+        assert read_files(Path(archive.location)) == read_files(tmp_path / "expected")

@@ -86,6 +86,7 @@ CONDITIONS = {
     "ArchiverDown": (6, [{"up{job='polefuse-archive'}": "0x500"}]),
     "ArchiveLagging": (16, [{"polefuse_archive_lag_seconds{}": "70+15x500"}]),
     "ArchiveDamaged": (4, [{"polefuse_archive_damaged_units{}": "1x500"}]),
+    "ArchiveMapUnusable": (4, [{"polefuse_archive_unusable_maps{}": "1x500"}]),
     "ControllerRefuses": (
         11,
         [{f"polefuse_controller_{name}{{}}": "1x500" for name in ("refusals", "writing")}],

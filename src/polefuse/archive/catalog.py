@@ -16,9 +16,7 @@ from numpy.typing import NDArray
 
 from polefuse.archive.layout import (
     DAY_FRAMES,
-    FRAME_MS,
     QUARTER_FRAMES,
-    SCHEMAS,
     Unit,
     list_dates,
     list_days,
@@ -26,10 +24,12 @@ from polefuse.archive.layout import (
     list_minutes,
     list_quarters,
     list_shards,
+    read_described_ids,
     read_manifest,
 )
 from polefuse.archive.periods import convert_frame
 from polefuse.archive.store import MissingFileError, Store
+from polefuse.archive.units import build_schema, get_array, read_unit_table
 from polefuse.errors import InputError
 from polefuse.parallel import count_cores
 
@@ -63,14 +63,6 @@ def map_in_threads(function: Callable[[Item], Value], items: Iterable[Item]) -> 
                 yield futures.popleft().result()
         while futures:
             yield futures.popleft().result()
-
-
-def get_array(table: Any, name: str) -> NDArray[Any]:
-    """Return a column of table without nulls. Times become frames."""
-    column = table[name]
-    if pa.types.is_timestamp(column.type):
-        return np.asarray(np.asarray(column.cast(pa.int64())) // FRAME_MS)
-    return np.asarray(column)
 
 
 def find_intersection_indices(table: Any, ids: Sequence[int]) -> NDArray[np.int32]:
@@ -137,11 +129,23 @@ class Catalog:
         self, name: str, units: Iterable[Unit], columns: Sequence[str], encoded: Sequence[str] = ()
     ) -> Any:
         """Return columns of table name in units. Those in encoded are dictionary arrays."""
-        tables = [self.store.read_table(unit.get_path(name), columns, encoded) for unit in units]
-        types = dict.fromkeys(encoded, pa.dictionary(pa.int32(), pa.string()))
-        fields = (SCHEMAS[name].field(column) for column in columns)
-        schema = pa.schema(field.with_type(types.get(field.name, field.type)) for field in fields)
-        return pa.concat_tables(tables or [schema.empty_table()])
+        units = list(units)
+        tables = [read_unit_table(self.store, unit, name, columns, encoded) for unit in units]
+        table = pa.concat_tables(tables or [build_schema(name, columns, encoded).empty_table()])
+        if units and name in ("coverage", "conflicts") and "intersection" in columns:
+            self._require_descriptions(units[0].shard, table)
+        return table
+
+    def _require_descriptions(self, shard: int, table: Any) -> None:
+        """Raise MissingFileError if a query would omit an intersection of table unnoticed."""
+        ids = set(pc.unique(table["intersection"]).to_pylist()) - self.intersections.keys()
+        # An intersection may have been added since the construction.
+        if ids and (ids := ids - read_described_ids(self.store, shard)):
+            path = self.store.describe_path(f"intersections/shard-{shard}-*")
+            raise MissingFileError(
+                f"the file of {path} that describes intersection {min(ids)} is missing; "
+                "restore it, or restart the archiver to describe it by its ID"
+            )
 
     def _map_shard(
         self, function: Callable[[list[int], list[Unit]], Value], ids: list[int], period: range

@@ -13,11 +13,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from polefuse.archive.catalog import Catalog, find_intersection_indices, get_array
-from polefuse.archive.compaction import sum_episodes
+from polefuse.archive.catalog import Catalog, find_intersection_indices
 from polefuse.archive.csv_text import format_text, join_lines
 from polefuse.archive.layout import CONFLICT_MEASURES, DAY_FRAMES, QUARTER_FRAMES, SCHEMAS, Unit
 from polefuse.archive.periods import convert_frame
+from polefuse.archive.units import get_array, sum_episodes
 from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.parallel import count_cores
 from polefuse.results.tables import HazardKind

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from polefuse.archive.catalog import Catalog, find_intersection_indices, get_array, map_in_threads
+from polefuse.archive.catalog import Catalog, find_intersection_indices, map_in_threads
 from polefuse.archive.csv_text import format_text, join_lines
 from polefuse.archive.layout import (
     COUNT_KEYS,
@@ -24,6 +24,7 @@ from polefuse.archive.layout import (
     list_quarters,
 )
 from polefuse.archive.periods import BinSize, convert_frame, divide_period
+from polefuse.archive.units import get_array
 from polefuse.constants import CLASS_NAMES, PEDESTRIAN
 
 COUNT_COLUMNS: Final = (
@@ -93,6 +94,18 @@ def _plan_reads(
                 if any(item.first_frame < frame < item.stop_frame for frame in ends)
             ]
     return reads
+
+
+def _find_readable_period(catalog: Catalog, units: list[Unit], period: range) -> range:
+    """Return period without the ends whose quarter hour is deleted, although its day remains."""
+    start, stop = period.start, period.stop
+    for unit, frame in itertools.product(units[:1] + units[-1:], (start, stop)):
+        quarter = Unit(frame, 1, unit.shard).get_parent(QUARTER_FRAMES)
+        is_divided = frame > quarter.first_frame and quarter.get_parent(DAY_FRAMES) == unit
+        if is_divided and not catalog.store.has_file(quarter.get_path("coverage")):
+            start = quarter.stop_frame if frame == period.start else start
+            stop = quarter.first_frame if frame == period.stop else stop
+    return range(start, max(start, stop))
 
 
 def _encode_labels(column: Any, labels: list[str]) -> NDArray[np.int16]:
@@ -185,7 +198,9 @@ def _count_group(
 ) -> list[Volumes]:
     inner_edges = edges.clip(query.period.start, query.period.stop)
     labels, series, volumes = _read_volumes(catalog, query, ids, units, inner_edges)
-    observed_counts = catalog.count_observed_frames(ids, units, inner_edges)
+    readable = _find_readable_period(catalog, units, query.period)
+    readable_edges = edges.clip(readable.start, readable.stop)
+    observed_counts = catalog.count_observed_frames(ids, units, readable_edges)
     # A share is 0 or 1 only if it is exactly that.
     share_steps = np.maximum(observed_counts * _SHARE_STEPS // np.diff(edges), observed_counts > 0)
     get_key = functools.cache(functools.partial(_get_series_key, query))

@@ -17,6 +17,7 @@ from polefuse.errors import InputError
 
 FORMAT_VERSION: Final = 1
 MANIFEST_PATH: Final = "archive.json"
+SUPERSEDED_DIRECTORY: Final = "superseded"
 FRAME_MS: Final = FRAME_PERIOD_NS // MILLISECOND_NS
 MINUTE_FRAMES: Final = 60 * FRAMES_PER_SECOND
 QUARTER_FRAMES: Final = 15 * MINUTE_FRAMES
@@ -84,6 +85,10 @@ UNIT_TABLES: Final = {
     QUARTER_FRAMES: ("passages", "legs", "counts", "conflicts", "episodes", "coverage"),
     DAY_FRAMES: ("counts", "totals", "conflicts", "episodes", "episode_totals", "coverage"),
 }
+
+
+class ForeignArchiveError(InputError):
+    """An archive belongs to another site, or has another format."""
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -185,6 +190,11 @@ def get_intersections_path(shard: int, revision: int, intersection: int | None =
     return f"intersections/shard-{shard}-revision-{revision}{suffix}.parquet"
 
 
+def get_map_path(shard: int) -> str:
+    """The file has the map with which the shard was last archived."""
+    return f"maps/{shard}.geojson"
+
+
 def list_intersection_files(store: Store) -> list[tuple[int, str]]:
     """Return the shard and the path of each file of intersections, oldest revision first."""
     pattern = re.compile(r"shard-(\d+)-revision-(\d+)(?:-intersection-\d+)?\.parquet")
@@ -193,6 +203,13 @@ def list_intersection_files(store: Store) -> list[tuple[int, str]]:
         (int(item[1]), f"intersections/{item[0]}")
         for item in sorted(matches, key=lambda item: int(item[2]))
     ]
+
+
+def read_described_ids(store: Store, shard: int) -> set[int]:
+    """Return the IDs in the files of intersections of shard."""
+    paths = (path for key, path in list_intersection_files(store) if key == shard)
+    tables = (store.read_table(path, ["intersection"]) for path in paths)
+    return {key for table in tables for key in table["intersection"].to_pylist()}
 
 
 def read_manifest(store: Store) -> Manifest:
@@ -206,20 +223,31 @@ def read_manifest(store: Store) -> Manifest:
             f"{store.describe_path(MANIFEST_PATH)} is damaged: {error}"
         ) from None
     if manifest.format_version != FORMAT_VERSION:
-        raise InputError(
+        raise ForeignArchiveError(
             f"{store.location} has archive format {manifest.format_version}, but this version of "
             f"polefuse uses format {FORMAT_VERSION}"
         )
+    first_dates = (f"coverage/{format_date(item)}" for item in list_dates(store)[:1])
+    store.has_sector_paths = any(
+        name.startswith("sector")
+        for directory in ("intersections", "minutes/coverage", *first_dates)
+        for name in store.list_stored_names(directory)
+    )
     return manifest
+
+
+def require_site(store: Store, site_first_frame: int) -> None:
+    """Raise InputError unless store is the archive of the site with site_first_frame."""
+    if (manifest := read_manifest(store)).site_first_frame != site_first_frame:
+        raise ForeignArchiveError(
+            f"{store.location} is the archive of another site, {manifest.site_name!r}, which was "
+            f"created at {_get_time(manifest.site_first_frame).isoformat()}"
+        )
 
 
 def create_archive(store: Store, site_name: str, site_first_frame: int) -> None:
     """Make store the archive of this site. Raise InputError if it is that of another."""
-    content = msgspec.json.encode(Manifest(FORMAT_VERSION, site_name, site_first_frame))
-    store.create_file(MANIFEST_PATH, content + b"\n")
-    if (manifest := read_manifest(store)).site_first_frame != site_first_frame:
-        raise InputError(
-            f"{store.location} is the archive of another site, {manifest.site_name!r}, which was "
-            f"created at {_get_time(manifest.site_first_frame).isoformat()}"
-        )
+    content = msgspec.json.encode(Manifest(FORMAT_VERSION, site_name, site_first_frame)) + b"\n"
+    store.update_file(MANIFEST_PATH, content, lambda previous: previous or content)
+    require_site(store, site_first_frame)
     store.delete_staged_files()

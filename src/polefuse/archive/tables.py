@@ -24,16 +24,6 @@ from polefuse.studies.movements import NO_MAP, Maps, list_movements
 from polefuse.studies.tracks import Tracks
 from polefuse.studies.trajectories import Trajectories
 
-# Delta coding suits tracks, and leaves little for a compressor to find.
-TRACK_FILE_OPTIONS: Final = {
-    "compression": "none",
-    "use_dictionary": ["class"],
-    "column_encoding": dict.fromkeys(
-        ("intersection", "id", "frame", *TRACK_MEASURES), "DELTA_BINARY_PACKED"
-    ),
-    "write_statistics": ["intersection"],
-    "write_batch_size": 1 << 14,
-}
 _CLASS_NAMES: Final = np.array(CLASS_NAMES)
 _KIND_NAMES: Final = np.array([kind.name.lower() for kind in HazardKind])
 _STATE_NAMES: Final = np.array(

@@ -4,8 +4,9 @@ from typing import Any, Final
 
 import numpy as np
 
-from polefuse.archive.catalog import Catalog, get_array
+from polefuse.archive.catalog import Catalog
 from polefuse.archive.layout import MINUTE_FRAMES, SCHEMAS, Unit
+from polefuse.archive.units import get_array
 
 _RADIUS_FRAMES: Final = 50
 # By column of tracks: the field of a result's object, and the column's steps per unit.

@@ -91,7 +91,11 @@ class Client:
                     [url for url in urls if node_ids.get(url, url) not in asked_nodes]
                 )
                 break
-        return max(answers.values(), key=lambda topology: topology.revision)
+        topology = max(answers.values(), key=lambda topology: topology.revision)
+        # Every node that is known so far may be replaced.
+        urls = self.connection.known_urls + [node.urls[0] for node in topology.nodes]
+        self.connection.known_urls = list(dict.fromkeys(urls))
+        return topology
 
     async def get_result_json(self, intersection: int, frame: int) -> bytes:
         """Return a saved result as the bytes that were delivered."""

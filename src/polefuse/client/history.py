@@ -3,6 +3,8 @@
 from collections.abc import AsyncGenerator, Sequence
 from typing import Final
 
+import msgspec
+
 from polefuse.client.connection import (
     TRANSIENT_ERRORS,
     Connection,
@@ -10,12 +12,21 @@ from polefuse.client.connection import (
     RequestError,
     ServiceUnavailableError,
 )
+from polefuse.config.topology import SiteTime
 from polefuse.results.row_records import OUTCOME_STREAM_TYPE
 from polefuse.results.row_stream import iterate_outcomes
 
 HistoryEvent = tuple[int, bytes] | HistoryGap
 _HEADERS: Final = {"Accept": OUTCOME_STREAM_TYPE}
 _GAP_WITNESS_COUNT: Final = 2
+
+
+async def fetch_site_time_s(
+    connection: Connection, urls: Sequence[str], intersection: int
+) -> float:
+    """Return the Unix time with which the replicas at urls number the frames of intersection."""
+    body = await connection.fetch_hedged(urls, f"/v1/intersections/{intersection}/time")
+    return msgspec.json.decode(body, type=SiteTime).time_ms / 1000
 
 
 class HistoryReader:
@@ -31,6 +42,7 @@ class HistoryReader:
     ) -> None:
         self._connection, self._sector, self._urls = connection, sector, list(reversed(urls))
         self._query_suffix = "&whole_shard=true" * is_whole_shard
+        self._failed_urls: set[str] = set()  # whose last request has failed
 
     async def iterate_events(
         self, first_frame: int, stop_frame: int
@@ -43,8 +55,13 @@ class HistoryReader:
         """
         frame, sector = first_frame, self._sector
         while frame < stop_frame:
-            start_frame, gaps, errors = frame, [], list[Exception]()
+            start_frame, gaps, errors = frame, list[HistoryGap](), list[Exception]()
             for url in self._urls:
+                # More frames would expire during another timeout, and so on without end.
+                expired_count = sum(gap.reason == "expired" for gap in gaps)
+                if expired_count >= _GAP_WITNESS_COUNT and url in self._failed_urls:
+                    continue
+                self._failed_urls.discard(url)
                 query = f"first_frame={frame}&last_frame={stop_frame - 1}{self._query_suffix}"
                 try:
                     async with self._connection.open_stream(
@@ -60,10 +77,12 @@ class HistoryReader:
                     errors.append(error)
                     gaps += [error.gap] if error.gap else []
                 except TRANSIENT_ERRORS as error:
+                    self._failed_urls.add(url)
                     cause = error or type(error).__name__
                     errors.append(ServiceUnavailableError(f"{url}: {cause}"))
                 if frame > start_frame:
                     break
+            self._urls.sort(key=self._failed_urls.__contains__)
             if frame > start_frame:
                 self._urls.sort(key=url.__ne__)
             elif len(gaps) >= _GAP_WITNESS_COUNT:

@@ -4,12 +4,10 @@ from collections import defaultdict
 from collections.abc import Collection
 from typing import Final
 
-import msgspec
 import numpy as np
 
 from polefuse.client.connection import Connection, HistoryGap
-from polefuse.client.history import HistoryReader
-from polefuse.config.topology import SiteTime
+from polefuse.client.history import HistoryReader, fetch_site_time_s
 from polefuse.constants import FRAME_PERIOD_S, FRAMES_PER_SECOND, PEDESTRIAN
 from polefuse.maps.proposals import SIGHTING, Sightings
 from polefuse.results.batches import decode_batch, take_rows
@@ -42,10 +40,7 @@ async def fetch_sightings(
     """Return the last duration_s by intersection, without the gaps. ids share one shard."""
     route = await connection.find_route(ids[0])
     urls = [replica.url for replica in route.replicas]
-    body = await connection.fetch_hedged(urls, f"/v1/intersections/{ids[0]}/time")
-    stop_frame = (
-        int(msgspec.json.decode(body, type=SiteTime).time_ms / 1000 - 1) * FRAMES_PER_SECOND
-    )
+    stop_frame = int(await fetch_site_time_s(connection, urls, ids[0]) - 1) * FRAMES_PER_SECOND
     first_frame = stop_frame - round(duration_s * FRAMES_PER_SECOND)
     parts, outcomes = defaultdict[int, list[Sightings]](list), list[tuple[int, bytes]]()
 

@@ -6,6 +6,7 @@ import json
 import re
 import subprocess
 import threading
+import time
 import urllib.request
 from collections import Counter
 
@@ -38,6 +39,9 @@ class ScriptedSite:
         self.gaps = [[] for _ in range(3)]  # by replica: pairs of a reason and a range
         self.down_replicas, self.max_response_frames = set(), 10**9
         self.request_counts = Counter()  # by replica
+        self.get_site_frame = lambda: 10 * time.time()
+        self.map_features = []  # None makes each request for the map fail
+        self.observe_request = lambda request: None
         self.scopes = {TOKEN: None}  # by token, the intersections of a limited one
 
     def __enter__(self):
@@ -61,6 +65,7 @@ class ScriptedSite:
         async def handle_request(request):
             token = request.headers.get("Authorization", "").removeprefix("Bearer ")
             self.request_counts[index] += 1
+            self.observe_request(request)
             if index in self.down_replicas:
                 return web.json_response({"error": "starting"}, status=503)
             if token not in self.scopes:
@@ -74,9 +79,12 @@ class ScriptedSite:
             if request.path == "/v1/site":
                 return web.Response(body=msgspec.json.encode(self._build_topology()))
             if request.path == "/v1/map":
-                return web.json_response(
-                    {"type": "FeatureCollection", "polefuse_map_version": 1, "features": []}
-                )
+                if self.map_features is None:
+                    return web.json_response({"error": "the map is missing"}, status=503)
+                collection = {"type": "FeatureCollection", "polefuse_map_version": 1}
+                return web.json_response(collection | {"features": self.map_features})
+            if request.path.endswith("/time"):
+                return web.json_response({"time_ms": 100 * self.get_site_frame()})
             if match := re.fullmatch(r"/v1/intersections/(\d+)(?:/results/(\d+))?", request.path):
                 if match[2]:
                     return web.Response(

@@ -1,0 +1,35 @@
+"""Builds the maps with which a shard is archived. An invalid one affects only its intersection."""
+
+import contextlib
+
+import msgspec
+
+from polefuse.config.topology import SectorTopology
+from polefuse.errors import InputError
+from polefuse.logs import log_error
+from polefuse.maps.geojson import parse_site_map
+from polefuse.maps.geometry import IntersectionMap, build_intersection_map
+from polefuse.studies.movements import Maps
+
+
+def build_shard_maps(shard: SectorTopology, content: bytes) -> tuple[Maps, int]:
+    """Return the maps in the GeoJSON content, and the number of intersections with an invalid one.
+
+    A new centre can invalidate a map. Its intersection then keeps only the ignored areas.
+    """
+    try:
+        features = parse_site_map(content) if content else {}
+    except msgspec.DecodeError as error:
+        log_error("map_invalid", shard=shard.id, cause=str(error))
+        return {}, len(shard.intersections)
+    maps, invalid_count = dict[int, IntersectionMap](), 0
+    for item in (item for item in shard.intersections if item.id in features):
+        try:
+            maps[item.id] = build_intersection_map(features[item.id], item.latitude, item.longitude)
+        except InputError as error:
+            log_error("map_invalid", shard=shard.id, intersection=item.id, cause=str(error))
+            invalid_count += 1
+            areas = [area for area in features[item.id] if area.properties["kind"] == "ignore"]
+            with contextlib.suppress(InputError):
+                maps[item.id] = build_intersection_map(areas, item.latitude, item.longitude)
+    return maps, invalid_count

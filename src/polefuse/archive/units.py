@@ -1,0 +1,265 @@
+"""Reads and writes the files of one unit.
+
+A write owns the frames of which it has outcomes, and keeps the rows of all others. So in whatever
+order archivers write, a file never loses a frame. The coverage file is written last and read first,
+so it never claims a frame that another file of its unit lacks.
+"""
+
+import contextlib
+from collections.abc import Mapping, Sequence
+from typing import Any, Final
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from polefuse.archive.layout import (
+    COUNT_KEYS,
+    DAY_FRAMES,
+    FRAME_MS,
+    MINUTE_FRAMES,
+    QUARTER_FRAMES,
+    SCHEMAS,
+    UNIT_TABLES,
+    Unit,
+)
+from polefuse.archive.leg_history import build_leg_table
+from polefuse.archive.store import DamagedFileError, MissingFileError, Store, encode_table
+
+FrameMask = NDArray[np.bool_]  # by frame of a unit
+GAP_STATES: Final = ("expired", "lost")
+# Delta coding suits tracks, and leaves little for a compressor to find.
+_TRACK_FILE_OPTIONS: Final = {
+    "compression": "none",
+    "use_dictionary": ["class"],
+    "column_encoding": {
+        name: "DELTA_BINARY_PACKED" for name in SCHEMAS["tracks"].names if name != "class"
+    },
+    "write_statistics": ["intersection"],
+    "write_batch_size": 1 << 14,
+}
+_HEADING_COLUMNS: Final = ("entry_heading_deg", "exit_heading_deg")
+
+
+def get_array(table: Any, name: str) -> NDArray[Any]:
+    """Return a column of table without nulls. Times become frames."""
+    column = table[name]
+    if pa.types.is_timestamp(column.type):
+        return np.asarray(np.asarray(column.cast(pa.int64())) // FRAME_MS)
+    return np.asarray(column)
+
+
+def sum_volumes(table: Any, aggregation: tuple[Any, str], unit: Unit) -> Any:
+    """Return the rows of counts for unit, whose volumes are aggregation of table."""
+    keys = ["intersection", *COUNT_KEYS]
+    sums = table.group_by(keys, use_threads=False).aggregate([aggregation])
+    sums = sums.sort_by([(key, "ascending") for key in keys])
+    starts = np.full(len(sums), unit.first_frame * FRAME_MS)
+    return pa.table([starts, *sums.columns], SCHEMAS["counts"].names)
+
+
+def sum_episodes(episodes: Any) -> Any:
+    """Return the rows of episode_totals. max_severity is that of the listed conflicts, or 0."""
+    keys, is_conflict = ["intersection", "kind"], episodes["is_conflict"]
+    severities = pc.if_else(is_conflict, episodes["severity"], pa.scalar(0, pa.float32()))
+    sums = (
+        episodes.append_column("listed_severity", severities)
+        .group_by(keys, use_threads=False)
+        .aggregate([("is_conflict", "sum"), ("probability", "sum"), ("listed_severity", "max")])
+    )
+    return sums.rename_columns(SCHEMAS["episode_totals"].names).cast(SCHEMAS["episode_totals"])
+
+
+def merge_periods(coverage: Any) -> Any:
+    """Join each intersection's consecutive rows that differ only in their times."""
+    if not len(coverage):
+        return coverage
+    coverage = coverage.sort_by([("intersection", "ascending"), ("start_time", "ascending")])
+    starts, stops = coverage["start_time"].to_numpy(), coverage["stop_time"].to_numpy()
+    is_new = starts[1:] != stops[:-1]
+    for column in coverage.drop_columns(["start_time", "stop_time"]).columns:
+        values = column.to_numpy()
+        is_new |= values[1:] != values[:-1]
+    merged = coverage.filter(np.append(True, is_new))
+    index = coverage.schema.get_field_index("stop_time")
+    return merged.set_column(
+        index, "stop_time", coverage["stop_time"].filter(np.append(is_new, True))
+    )
+
+
+def build_schema(name: str, columns: Sequence[str], encoded: Sequence[str] = ()) -> Any:
+    """Return the schema of columns of table name. Those in encoded are dictionary arrays."""
+    types = dict.fromkeys(encoded, pa.dictionary(pa.int32(), pa.string()))
+    fields = (SCHEMAS[name].field(column) for column in columns)
+    return pa.schema(field.with_type(types.get(field.name, field.type)) for field in fields)
+
+
+def _derive_table(store: Store, unit: Unit, name: str) -> Any:
+    """Return a table of a unit from before episodes and headings. Each conflict is certain."""
+    if name == "passages":
+        names = [item for item in SCHEMAS[name].names if item not in _HEADING_COLUMNS]
+        table = store.read_table(unit.get_path(name), names)
+        values = dict.fromkeys(_HEADING_COLUMNS, pa.scalar(None, pa.int32()))
+    else:
+        table = read_unit_table(store, unit, "conflicts")
+        values = {"probability": pa.scalar(1, pa.float32()), "is_conflict": pa.scalar(True)}
+    for column, value in values.items():
+        table = table.append_column(column, pa.repeat(value, len(table)))
+    return sum_episodes(table) if name == "episode_totals" else table
+
+
+def read_unit_table(
+    store: Store, unit: Unit, name: str, columns: Sequence[str] = (), encoded: Sequence[str] = ()
+) -> Any:
+    """Return columns, by default all, of table name. Those in encoded are dictionary arrays."""
+    columns = columns or SCHEMAS[name].names
+    try:
+        return store.read_table(unit.get_path(name), columns, encoded)
+    except DamagedFileError as error:
+        is_missing = isinstance(error, MissingFileError)
+        names = ("episodes", "episode_totals") if is_missing else ("passages",)
+        if not store.has_sector_paths or name not in names:
+            raise
+    schema = build_schema(name, columns, encoded)
+    return _derive_table(store, unit, name).select(columns).cast(schema)
+
+
+def read_coverage(store: Store, unit: Unit) -> Any | None:
+    """Return the coverage of unit, or None if its file is missing or damaged."""
+    with contextlib.suppress(DamagedFileError):
+        return read_unit_table(store, unit, "coverage")
+    return None
+
+
+def verify_unit(store: Store, unit: Unit) -> None:
+    """Raise DamagedFileError unless each file that a query needs of unit is whole."""
+    for name in reversed(UNIT_TABLES[unit.frame_count]):
+        if name != "legs":
+            read_unit_table(store, unit, name)
+
+
+def is_whole(store: Store, unit: Unit) -> bool:
+    with contextlib.suppress(DamagedFileError):
+        verify_unit(store, unit)
+        return True
+    return False
+
+
+def _mark_rows(coverage: Any, unit: Unit) -> FrameMask:
+    steps = np.zeros(unit.frame_count + 1, np.int32)
+    for name, step in (("start_time", 1), ("stop_time", -1)):
+        np.add.at(
+            steps, (get_array(coverage, name) - unit.first_frame).clip(0, len(steps) - 1), step
+        )
+    return steps.cumsum()[:-1] > 0
+
+
+def mark_frames(coverage: Any, unit: Unit) -> tuple[FrameMask, FrameMask]:
+    """Return the frames of unit of which coverage has outcomes, and those that it has as gaps."""
+    is_gap = pc.is_in(coverage["state"], pa.array(GAP_STATES))
+    has_outcome = _mark_rows(coverage.filter(pc.invert(is_gap)), unit)
+    return has_outcome, _mark_rows(coverage.filter(is_gap), unit) & ~has_outcome
+
+
+def list_ranges(mask: FrameMask, unit: Unit) -> list[range]:
+    """Return the runs of frames of unit that mask selects."""
+    edges = unit.first_frame + np.flatnonzero(np.diff(mask, prepend=False, append=False))
+    return [range(*pair) for pair in edges.reshape(-1, 2).tolist()]
+
+
+def _clip_coverage(coverage: Any, frames: range) -> Any:
+    starts = get_array(coverage, "start_time").clip(min=frames.start)
+    stops = get_array(coverage, "stop_time").clip(max=frames.stop)
+    for name, values in (("start_time", starts), ("stop_time", stops)):
+        index, field = coverage.schema.get_field_index(name), coverage.schema.field(name)
+        coverage = coverage.set_column(index, field, pa.array(values * FRAME_MS, field.type))
+    return coverage.filter(starts < stops)
+
+
+def _merge_rows(unit: Unit, name: str, stored: Any, table: Any, is_owned: FrameMask) -> Any:
+    """Return the rows of table in the frames of is_owned, and those of stored in the others."""
+    if name == "coverage":
+        is_owned = is_owned | ~_mark_rows(stored, unit)
+        parts = [
+            _clip_coverage(item, frames)
+            for item, mask in ((stored, ~is_owned), (table, is_owned))
+            for frames in list_ranges(mask, unit)
+        ]
+        return merge_periods(pa.concat_tables(parts)).cast(table.schema)
+    column = "time" if name == "passages" else "frame"
+    merged = pa.concat_tables(
+        item.filter(mask[get_array(item, column) - unit.first_frame])
+        for item, mask in ((stored, ~is_owned), (table, is_owned))
+    )
+    if name == "tracks":  # The objects of a frame are the same for every writer.
+        return merged if len(merged) > len(stored) else stored
+    return merged.take(np.argsort(get_array(merged, column) // MINUTE_FRAMES, kind="stable"))
+
+
+def write_rows(store: Store, unit: Unit, name: str, table: Any, is_owned: FrameMask | None) -> Any:
+    """Write table name of unit, and return its rows. Without is_owned, table replaces all rows."""
+    options, encoded = (_TRACK_FILE_OPTIONS, ["class"]) if name == "tracks" else ({}, [])
+    table = merged = table.cast(SCHEMAS[name])
+    content = encode_table(table, **options)
+
+    def merge_content(previous: bytes) -> Any:
+        nonlocal merged
+        merged = table
+        if is_owned is not None and previous != memoryview(content).cast("B"):
+            with contextlib.suppress(DamagedFileError):
+                stored = read_unit_table(store, unit, name, encoded=encoded).cast(table.schema)
+                merged = _merge_rows(unit, name, stored, table, is_owned)
+                return previous if merged is stored else encode_table(merged, **options)
+        return content
+
+    store.update_file(unit.get_path(name), content, merge_content)
+    return merged
+
+
+def delete_unit(store: Store, unit: Unit) -> None:
+    for name in reversed(UNIT_TABLES[unit.frame_count]):
+        store.delete_file(unit.get_path(name))
+
+
+def _delete_outdated_day(store: Store, unit: Unit) -> None:
+    """Delete the day of a quarter hour that changes. It is only a copy, and is merged again."""
+    day = unit.get_parent(DAY_FRAMES)
+    if unit.frame_count == QUARTER_FRAMES and store.has_file(day.get_path("coverage")):
+        delete_unit(store, day)
+
+
+def _write_sums(store: Store, quarter: Unit, passages: Any) -> None:
+    """Write the tables that follow from passages, and again if another archiver adds to those."""
+    while True:
+        write_rows(store, quarter, "legs", build_leg_table(store, quarter, passages), None)
+        counts = sum_volumes(passages, ([], "count_all"), quarter)
+        write_rows(store, quarter, "counts", counts, None)
+        previous, passages = passages, read_unit_table(store, quarter, "passages")
+        if passages.cast(previous.schema) == previous:
+            return
+
+
+def write_unit(store: Store, unit: Unit, tables: Mapping[str, Any]) -> None:
+    """Add tables, which are those that a minute has, to a minute or a quarter hour.
+
+    Raise DamagedFileError if a damaged file has frames that tables lack.
+    """
+    is_owned, is_gap = mark_frames(tables["coverage"], unit)
+    if (coverage := read_coverage(store, unit)) is not None:
+        has_outcome, has_gap = mark_frames(coverage, unit)
+        is_new = ~has_outcome & (is_owned | (is_gap & ~has_gap))
+        if not is_new.any() and is_whole(store, unit):
+            return
+        if (has_outcome & ~is_owned).any():
+            verify_unit(store, unit)
+            episodes = read_unit_table(store, unit, "episodes")  # They may have been derived.
+            store.create_table(unit.get_path("episodes"), episodes)
+    _delete_outdated_day(store, unit)
+    passages = write_rows(store, unit, "passages", tables["passages"], is_owned)
+    if unit.frame_count == QUARTER_FRAMES:
+        _write_sums(store, unit, passages)
+    for name in ("conflicts", "episodes"):
+        write_rows(store, unit, name, tables[name], is_owned)
+    write_rows(store, unit, "coverage", merge_periods(tables["coverage"]), is_owned)
+    _delete_outdated_day(store, unit)  # Another archiver may have merged it meanwhile.
