@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Controller {{ $labels.controller }} accepts no writes to {{ $labels.groups }}, or gets only fail-safe calls"
+      - alert: PolefuseDetectorsRefused
+        expr: max by (intersection, controller) (polefuse_controller_refused_groups * polefuse_controller_writing) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Controller {{ $labels.controller }} refuses {{ $value }} detector groups, so their road users get no call"
       - alert: PolefuseZonesUnobserved
         expr: min by (intersection, controller, groups) (polefuse_controller_unobserved_zones) > 0
         for: 2m

@@ -1,9 +1,13 @@
 """The map's detector zones: what they select, their timing, and changes of the map."""
 
+import asyncio
+
 import pytest
 
 from polefuse.adapters.controller_file import ControllerSettings, load_controllers
 from polefuse.adapters.detectors import DetectorBank
+from polefuse.adapters.events import fetch_earlier_area
+from polefuse.client import RequestError, ServiceUnavailableError
 from polefuse.errors import InputError
 from polefuse.results.schema import UnobservedArea
 from tests.support.adapters.virtual_signal import (
@@ -137,3 +141,74 @@ def test_file_without_zones_must_be_the_only_one_of_its_controller(tmp_path):
     assert load_controllers([tmp_path / "a.toml"])[0].intersection == "a"
     with pytest.raises(InputError, match="since one has no zones"):
         load_controllers([tmp_path])
+
+
+@pytest.mark.parametrize("name", ["primary", "standby"])
+def test_new_process_drives_the_groups_that_the_controller_has(name):
+    zones = [build_zone(detector=number) for number in (190, 1, 200, 9)]
+    signal = VirtualSignal(
+        [build_zone(), build_zone(detector=9)],
+        lambda time_s: [build_road_user("car", -20)] * (3 < time_s < 5),
+    )
+    session = signal.start_adapter(name)
+    session.set_map(build_map(zones), build_context())
+    for time_s, bits in [(2, 0), (4, 1), (6, 0)]:
+        signal.run_until(time_s)
+        assert signal.controller.bits == {GROUP: bits, ("vehicle", 2): bits}
+        assert session.get_remaining_lease_s(signal.time_s) > 0
+        assert session.refused_groups == {("vehicle", 24), ("vehicle", 25)}
+    session.set_map(signal.map, build_context())
+    signal.run_until(7)
+    assert not session.refused_groups and not session.lease.refusal
+
+
+def test_short_abstains_do_not_restart_a_delay():
+    def list_objects(time_s):
+        return None if time_s % 6 > 5.25 else [build_road_user("car", -20)] * (time_s >= 1)
+
+    assert list_calls([build_zone(delay_s=8)], list_objects) == [9]
+
+
+@pytest.mark.parametrize(("outage_s", "expected_s"), [((-1, 0), [0]), ((2, 5), [2.9])])
+def test_road_user_of_unknown_arrival_time_is_not_delayed(outage_s, expected_s):
+    def list_objects(time_s):
+        if outage_s[0] <= time_s < outage_s[1]:
+            return None
+        return [build_road_user("car", -20)] * (time_s >= outage_s[1])
+
+    assert list_calls([build_zone(delay_s=8)], list_objects) == pytest.approx(expected_s, abs=0.11)
+
+
+class SavedResults:
+    """A client whose get_result returns or raises answer."""
+
+    def __init__(self, answer):
+        self.answer, self.frames = answer, []
+
+    async def get_result(self, intersection, frame):
+        self.frames.append(frame)
+        if isinstance(self.answer, Exception):
+            raise self.answer
+        return self.answer
+
+
+UNVISITED_AREA = UnobservedArea([(0, -30, 7, -10)], [], is_provisional=True)
+
+
+@pytest.mark.parametrize(
+    ("answer", "is_called"),
+    [
+        (build_frame([], -40, unobserved_area_m=UNVISITED_AREA), True),
+        (build_frame([], -40), False),
+        (RequestError(410, "lost"), False),
+        (ServiceUnavailableError("no replica answers"), True),
+    ],
+)
+def test_restart_continues_the_call_of_a_zone_without_activity(answer, is_called):
+    bank = DetectorBank(ControllerSettings(0, "cabinet", "private", no_activity_s=40))
+    result, client = build_frame([], 0, unobserved_area_m=UNVISITED_AREA), SavedResults(answer)
+    bank.earlier_area = asyncio.run(fetch_earlier_area(client, result, 40))
+    assert client.frames == [result.frame - 400]
+    bank.set_map(build_map([build_zone()]), 200)
+    bank.add_result(result, START_S, 0)
+    assert bank.get_group_bits(0)[GROUP] == is_called

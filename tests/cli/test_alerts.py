@@ -91,6 +91,10 @@ CONDITIONS = {
         11,
         [{f"polefuse_controller_{name}{{}}": "1x500" for name in ("refusals", "writing")}],
     ),
+    "DetectorsRefused": (
+        4,
+        [{f"polefuse_controller_{name}{{}}": "1x500" for name in ("refused_groups", "writing")}],
+    ),
     "ZonesDeleted": (4, [{"polefuse_controller_zones{}": "4x4 0x495"}]),
     "TransitFeedUnusable": (11, [{"polefuse_transit_vehicles{known='position'}": "9x500"}]),
     "ControllerNotDriven": (

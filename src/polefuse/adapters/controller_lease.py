@@ -28,13 +28,16 @@ class ControllerLease:
         self.round_trip_s, self.refusal = 0.0, ""
         self._unanswered_since_s = now_s
 
-    def add_answer(self, sent_s: float, refusal: str, now_s: float) -> None:
+    def add_answer(
+        self, sent_s: float, refusal: str, now_s: float, *, is_partly_accepted: bool = False
+    ) -> None:
         """Record the answer to the heartbeat of sent_s."""
+        is_accepted = is_partly_accepted or not refusal
         self._unanswered_since_s, self.refusal = now_s, refusal
         self.round_trip_s = min(now_s - sent_s, _MAX_RETRY_INTERVAL_S / _RETRY_FACTOR)
-        if now_s > self.end_s and not refusal:
+        if now_s > self.end_s and is_accepted:
             self.start_s = now_s
-        self.end_s = -math.inf if refusal else now_s + self._get_answer_timeout_s()
+        self.end_s = now_s + self._get_answer_timeout_s() if is_accepted else -math.inf
 
     def restart_timeout(self, now_s: float) -> None:
         """Record that no answer is expected until now_s."""

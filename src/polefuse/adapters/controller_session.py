@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable
 from typing import Final, NamedTuple
 
-from polefuse.adapters.controller_file import ControllerSettings
+from polefuse.adapters.controller_file import ControllerSettings, Group
 from polefuse.adapters.controller_lease import HEARTBEAT_INTERVAL_S, ControllerLease
 from polefuse.adapters.detector_writer import DetectorWriter
 from polefuse.adapters.detectors import DetectorBank
@@ -94,6 +94,11 @@ class ControllerSession:
     def has_stopped(self) -> bool:
         """Whether the controller has accepted everything that begin_stop requires."""
         return self._writer.has_stopped and all(item.is_idle for item in self._requesters.values())
+
+    @property
+    def refused_groups(self) -> set[Group]:
+        """The detector groups whose calls the controller does not accept."""
+        return self._writer.refused_groups
 
     @property
     def request_count(self) -> int:

@@ -23,10 +23,16 @@ def _split_groups(groups: list[Group]) -> list[list[Group]]:
 
 
 class DetectorWriter:
-    """Writes on each change and heartbeat. Once is_stopping is set, all detectors call."""
+    """Writes on each change and heartbeat. Once is_stopping is set, all detectors call.
+
+    An agent that refuses one group applies none of the request. So new groups go apart from the
+    accepted ones, and each of refused_groups has its own request until that is accepted.
+    """
 
     def __init__(self, bank: DetectorBank, client: SnmpClient, lease: ControllerLease) -> None:
         self.is_stopping = False
+        self.refused_groups: set[Group] = set()
+        self._needs_repetition = False  # of the groups that shared a request with a refused one
         self._bank, self._client, self._lease = bank, client, lease
         self._write: Exchange | None = None  # the newest
         self._written_bits: GroupBits = {}
@@ -57,9 +63,12 @@ class DetectorWriter:
         """Send a write if one is due, and return when the next one is."""
         bits = self._get_bits(now_s)
         if now_s >= self._get_due_s(bits):
-            # An agent that refuses one group applies none of the request, so new ones go apart.
-            parts = _split_groups([key for key in bits if key in self._accepted_groups])
-            parts += _split_groups([key for key in bits if key not in self._accepted_groups])
+            self.refused_groups.intersection_update(bits)
+            self._needs_repetition = False
+            groups = [key for key in bits if key not in self.refused_groups]
+            parts = _split_groups([key for key in groups if key in self._accepted_groups])
+            parts += _split_groups([key for key in groups if key not in self._accepted_groups])
+            parts += [[key] for key in sorted(self.refused_groups)]
             bindings = [
                 encode_bindings({(*ACTUATION_COLUMNS[key[0]], key[1]): bits[key] for key in part})
                 for part in parts
@@ -80,23 +89,31 @@ class DetectorWriter:
             return -math.inf
         if not write.is_answered:
             return self._lease.get_retry_s(write.sent_s)
-        return write.sent_s + (HEARTBEAT_INTERVAL_S if bits == self._written_bits else 0)
+        is_current = bits == self._written_bits and not self._needs_repetition
+        return write.sent_s + (HEARTBEAT_INTERVAL_S if is_current else 0)
 
     def _handle_answer(
         self, parts: list[list[Group]], bits: GroupBits, write: Exchange, now_s: float
     ) -> None:
         refusal, current_groups = "", self._bank.get_occupied_bits()
+        unwritten_groups: set[Group] = set()
         for index, response in write.responses.items():
+            part = parts[index]
             if not response.error:
-                self._accepted_groups.update(parts[index])
+                self.refused_groups.difference_update(part)
+                self._accepted_groups.update(part)
                 self._accepted_groups.difference_update(
-                    key for key in parts[index] if key not in current_groups and not bits[key]
+                    key for key in part if key not in current_groups and not bits[key]
                 )
-            elif not refusal:
-                refusal = response.error
-                if 0 < response.error_index <= len(parts[index]):
-                    kind, group = parts[index][response.error_index - 1]
-                    refusal += f" for {kind} detector group {group}"
-        self._lease.add_answer(write.sent_s, refusal, now_s)
-        if not refusal:
-            self._bank.release_calls(write.sent_s)
+                continue
+            unwritten_groups.update(part)
+            self._needs_repetition |= len(part) > 1
+            if 0 < response.error_index <= len(part):
+                self.refused_groups.add(group := part[response.error_index - 1])
+                refusal = refusal or f"{response.error} for {group[0]} detector group {group[1]}"
+            else:
+                self.refused_groups.update(part)
+                refusal = refusal or response.error
+        is_partly_accepted = len(unwritten_groups) < len(bits)
+        self._lease.add_answer(write.sent_s, refusal, now_s, is_partly_accepted=is_partly_accepted)
+        self._bank.release_calls(write.sent_s, unwritten_groups)

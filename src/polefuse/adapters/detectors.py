@@ -1,7 +1,7 @@
 """The detector calls that results place through a controller's zones. It performs no I/O."""
 
 import math
-from collections.abc import Hashable, Iterable
+from collections.abc import Container, Hashable, Iterable
 from typing import Final
 
 import shapely
@@ -35,9 +35,14 @@ def _identify_zone(zone: DetectorZone) -> Hashable:
 
 
 class DetectorBank:
-    """Calls the detectors whose zones are occupied, or which no recent result has observed."""
+    """Calls the detectors whose zones are occupied, or which no recent result has observed.
+
+    Attributes:
+        earlier_area: The unobserved area of no_activity_s before the first result.
+    """
 
     def __init__(self, settings: ControllerSettings) -> None:
+        self.earlier_area: UnobservedArea | None = None
         self._settings = settings
         self._states: list[ZoneState] = []
         self._bits: GroupBits = {}
@@ -99,7 +104,7 @@ class DetectorBank:
         }
         for index, state in enumerate(self._states):
             if is_observed := index not in unobserved:
-                state.valid_until_s = valid_until_s
+                state.record_observation(valid_until_s, monotonic_s)
             state.add_footprints(footprints[state.classes], is_observed, monotonic_s)
         self._min_valid_until_s = min(state.valid_until_s for state in self._states)
         bits = self._compute_bits(state.is_calling for state in self._states)
@@ -108,10 +113,12 @@ class DetectorBank:
                 self._held_calls[key, mask] = monotonic_s
         self._bits = bits
 
-    def release_calls(self, monotonic_s: float) -> None:
-        """Stop holding the calls that began until monotonic_s."""
+    def release_calls(self, monotonic_s: float, kept_groups: Container[Group] = ()) -> None:
+        """Stop holding the calls that began until monotonic_s, except those of kept_groups."""
         self._held_calls = {
-            call: start_s for call, start_s in self._held_calls.items() if start_s > monotonic_s
+            call: start_s
+            for call, start_s in self._held_calls.items()
+            if start_s > monotonic_s or call[0] in kept_groups
         }
 
     def get_held_bits(self, monotonic_s: float) -> GroupBits:
@@ -163,9 +170,12 @@ class DetectorBank:
                     continue
                 self._covered.add(index)
                 if area.is_provisional and state.unverified_since_s is None:
-                    state.unverified_since_s = monotonic_s
+                    earlier = self.earlier_area
+                    is_due = earlier and _compute_unobserved_share(state, earlier) > min_share
+                    state.unverified_since_s = -math.inf if is_due else monotonic_s
                 elif not (area.is_provisional or result.is_incomplete):
                     state.unverified_since_s = -math.inf  # It holds while a pole declares anew.
+            self.earlier_area = None
         if not area.is_provisional:
             return self._covered
         latest_s = monotonic_s - self._settings.no_activity_s

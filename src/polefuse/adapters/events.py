@@ -7,9 +7,13 @@ from contextlib import aclosing
 from typing import Final
 
 from polefuse.client import Client, Gap, RequestError, Result, Unavailable
+from polefuse.client.connection import TRANSIENT_ERRORS
+from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.errors import InputError
+from polefuse.results.schema import UnobservedArea
 
 _RETRY_INTERVAL_S: Final = 5.0
+_HISTORY_TIMEOUT_S: Final = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -27,6 +31,21 @@ async def follow_intersection(
             _logger.warning("intersection %d: %s", intersection, error)
             yield Unavailable(0.0, str(error))
         await asyncio.sleep(_RETRY_INTERVAL_S)
+
+
+async def fetch_earlier_area(client: Client, result: Result, age_s: float) -> UnobservedArea | None:
+    """Return the unobserved area of age_s before result, or None if the site has no such frame.
+
+    Without an answer, it is that of result, which is the safe side.
+    """
+    frame = max(0, result.frame - round(age_s * FRAMES_PER_SECOND))
+    try:
+        async with asyncio.timeout(_HISTORY_TIMEOUT_S):
+            return (await client.get_result(result.intersection, frame)).get_unobserved_area()
+    except RequestError:
+        return None
+    except TRANSIENT_ERRORS:
+        return result.get_unobserved_area()
 
 
 async def verify_intersections(client: Client, ids: Collection[int]) -> None:

@@ -18,7 +18,7 @@ from prometheus_client.registry import Collector
 
 from polefuse.adapters.controller_file import ControllerSettings, LeaseKey
 from polefuse.adapters.controller_session import SessionOptions
-from polefuse.adapters.events import follow_intersection
+from polefuse.adapters.events import fetch_earlier_area, follow_intersection
 from polefuse.adapters.fleet_metrics import FleetCollector
 from polefuse.adapters.map_follower import MapFollower
 from polefuse.adapters.ntcip import ControllerDriver
@@ -27,12 +27,13 @@ from polefuse.adapters.priority.schedule import ScheduleAdherence
 from polefuse.adapters.signal_log.files import SignalLog
 from polefuse.adapters.signal_log.records import Record
 from polefuse.adapters.site_clock import SiteClock
-from polefuse.client import Client
+from polefuse.client import Client, Result
 from polefuse.client.connection import TRANSIENT_ERRORS
 from polefuse.client.names import IntersectionNames, fetch_intersection_names
 from polefuse.config.access import hash_token
 from polefuse.config.site import is_loopback_host
 from polefuse.errors import InputError
+from polefuse.http_server import serve_http
 from polefuse.maps.documents import MapContext
 from polefuse.maps.geometry import IntersectionMap
 from polefuse.name_resolution import HostResolver
@@ -107,8 +108,13 @@ class _FleetMember:
         self._clock.intersections.append(key)
         if self.driver.session.needs_map:
             tasks.create_task(self._maps.follow_map(client, key))
+        age_s = self.driver.settings.no_activity_s
+        needs_history = 0 < age_s < math.inf  # That time has begun before this process.
         async with contextlib.aclosing(follow_intersection(client, key)) as events:
             async for event in events:
+                if needs_history and isinstance(event, Result) and event.status == "result":
+                    needs_history, bank = False, self.driver.session.bank
+                    bank.earlier_area = await fetch_earlier_area(client, event, age_s)
                 yield event
 
     def _set_map(self, geometry: IntersectionMap, context: MapContext) -> None:
@@ -215,11 +221,8 @@ async def drive_controllers(
         if listen_address:
             collector = FleetCollector(drivers, clock.get_time_s, adherence, log)
             application = _build_application(drivers, listen_token, collector)
-            runner = web.AppRunner(application, access_log=None)
-            await runner.setup()
-            stack.push_async_callback(runner.cleanup)
             try:
-                await web.TCPSite(runner, *listen_address).start()
+                await stack.enter_async_context(serve_http(application, *listen_address))
             except OSError as error:
                 host, port = listen_address
                 raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from None

@@ -24,6 +24,10 @@ _CONTROLLER_GAUGES: Final[dict[str, tuple[str, Callable[[ControllerDriver], floa
         "The zones that call because no recent result has observed them.",
         lambda driver: len(driver.list_fail_safe_zones()),
     ),
+    "refused_groups": (
+        "The detector groups whose calls the controller does not accept.",
+        lambda driver: len(driver.session.refused_groups),
+    ),
     "priority_requests": (
         "The priority requests that this process has at the controller.",
         lambda driver: driver.session.request_count,

@@ -15,8 +15,8 @@ from polefuse.results.schema import DetectedObject
 VEHICLE_CLASSES: Final = frozenset(("car", "truck", "bus", "cyclist"))
 # Below this speed, the direction of the velocity is noise.
 MIN_MOVING_SPEED_M_S: Final = 1.0
-# A shorter absence of a road user does not restart a delay.
-_MAX_DROPOUT_S: Final = 0.5
+# A delay restarts after this many results have observed an empty zone. Abstains show no absence.
+_MIN_EMPTY_RESULT_COUNT: Final = 5
 # A pulse, and the pause after it, end with the first result after this time, so after about 0.1 s.
 _MIN_PULSE_S: Final = 0.07
 # An object that returns to a zone within this time causes no second pulse.
@@ -95,7 +95,13 @@ class ZoneState:
         self._first_occupied_s = self._last_occupied_s = self._pulse_edge_s = -math.inf
         # By object ID, its first and its last time in the zone. The first is inf after its pulse.
         self._visits: dict[int, tuple[float, float]] = {}
-        self._pending_pulse_count = 0
+        self._pending_pulse_count = self._empty_result_count = 0
+
+    def record_observation(self, valid_until_s: float, now_s: float) -> None:
+        """Call this before add_footprints with each result that observes the zone."""
+        if now_s >= self.valid_until_s:  # A road user may have arrived at any earlier time.
+            self._first_occupied_s, self._empty_result_count = -math.inf, 0
+        self.valid_until_s = valid_until_s
 
     def add_footprints(
         self, footprints: Iterable[Footprint], is_observed: bool, now_s: float
@@ -108,6 +114,7 @@ class ZoneState:
             if west <= east_m and east >= west_m and south <= north_m and north >= south_m
         ]
         if not (nearby or self.is_calling or self._visits or self._pending_pulse_count):
+            self._empty_result_count += is_observed
             return
         occupants = filter(self._is_occupant, nearby)
         if self._properties.mode == "pulse":
@@ -117,12 +124,13 @@ class ZoneState:
 
     def _update_presence(self, is_occupied: bool, is_observed: bool, now_s: float) -> None:
         if is_occupied:
-            if now_s - self._last_occupied_s > _MAX_DROPOUT_S:
+            if self._empty_result_count >= _MIN_EMPTY_RESULT_COUNT:
                 self._first_occupied_s = now_s
-            self._last_occupied_s = now_s
+            self._last_occupied_s, self._empty_result_count = now_s, 0
             self.is_calling |= now_s - self._first_occupied_s >= self._properties.delay_s
-        elif is_observed and now_s - self._last_occupied_s >= self._properties.extension_s:
-            self.is_calling = False
+        elif is_observed:
+            self._empty_result_count += 1
+            self.is_calling &= now_s - self._last_occupied_s < self._properties.extension_s
 
     def _update_pulses(self, occupants: Iterable[DetectedObject], now_s: float) -> None:
         visits = self._visits = {
