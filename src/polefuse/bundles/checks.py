@@ -15,6 +15,7 @@ _FUSION_KEYS: Final = ("format_version", "filter", "networks", "calibration")
 
 def validate_bundle(bundle: ModelBundle) -> None:
     """Raise InputError if a sector cannot fuse and plan with bundle."""
+    bundle.validate_tables()
     sections = select_fusion_parameters(bundle)
     read_filter_parameters(sections.get("filter", {}))
     decode_networks(sections.get("networks"))

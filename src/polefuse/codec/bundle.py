@@ -16,6 +16,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from polefuse.codec.migration import FORMAT_1_DEFAULTS, migrate_format_1
+from polefuse.codec.table_checks import validate_tensors
 from polefuse.codec.tables import CodecTables, TablesReference, create_reference
 from polefuse.config.files import replace_file
 from polefuse.durability import create_directory
@@ -77,6 +78,11 @@ class ModelBundle:
     def __getstate__(self) -> dict[str, Any]:
         # A reference holds addresses that are valid in this process only.
         return {name: value for name, value in vars(self).items() if name != "reference"}
+
+    def validate_tables(self) -> None:
+        """Raise InputError unless the kernels can use the tensors. Call it before reference."""
+        tables = _flatten_tensors(self.tables, "tables")
+        validate_tensors(tables | _flatten_tensors(self.rate_noise, "rate_noise"))
 
     def get_token_bits(self, tokens: NDArray[np.float16]) -> NDArray[np.uint16]:
         """Return the bit patterns of tokens [token, token_width]; Numba has no float16."""
@@ -178,7 +184,9 @@ def read_bundle(name: str, directory: Traversable) -> ModelBundle:
         del parameters["sensors"]  # the hash of format 1 does not cover this section
     # Hashing the parsed values makes the hash independent of whitespace and line endings.
     identity = msgspec.json.encode([manifest, parameters], order="sorted")
-    token_width = tables.head.readout.linear.weights.shape[1]
+    if (weights := tables.head.readout.linear.weights).ndim != 2:
+        raise InputError(f"{tensors_path}: tables.head.readout.linear.weights must be a matrix")
+    token_width = weights.shape[1]
     return ModelBundle(
         name=name,
         hash=hashlib.sha256(identity).digest()[:HASH_BYTES].hex(),
@@ -205,9 +213,11 @@ def load_bundle(name_or_path: str | Path) -> ModelBundle:
     """Load one of BUILT_IN_NAMES, or the bundle in a directory."""
     name = str(name_or_path)
     try:
-        return read_bundle(name, get_bundle_directory(name_or_path))
+        bundle = read_bundle(name, get_bundle_directory(name_or_path))
     except OSError as error:
         raise InputError(
             f"bundle {name!r} is not {', '.join(BUILT_IN_NAMES)} or a directory written by "
             f"`polefuse fit`: {error.filename}: {error.strerror}"
         ) from error
+    bundle.validate_tables()
+    return bundle

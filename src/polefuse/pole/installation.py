@@ -48,12 +48,13 @@ class Installation:
         for path in filter(self._has_changed, paths):
             try:
                 bundle = unpack_bundle(path.read_bytes(), path.name)
+                bundle.validate_tables()
                 if bundle.token_width != self._token_width:
                     raise InputError(f"its token_width is not the encoder's, {self._token_width}")
-            except (OSError, InputError) as error:
+                compile_pole_kernels(bundle)
+            except Exception as error:  # The agent must keep running with its previous bundle.
                 logger.warning("ignoring %s: %s", path, error)
             else:
-                compile_pole_kernels(bundle)
                 yield bundle
 
     def _has_changed(self, path: Path) -> bool:
