@@ -161,7 +161,10 @@ class PlanBuilder:
         hello_bytes = [budget.get_hello_bytes(frame) for budget in settings.budgets]
         if is_served:
             latest_ns = compute_latest_close_ns(receivers)
-            first_ns, last_ns = pipeline.predict_batch_offsets_ns(draft.plan, latest_ns)
+            plan = draft.plan
+            if pipeline.pole_ids != settings.pole_ids:  # The estimates have the pipeline's rows.
+                plan = transfer_plan(plan, settings.pole_ids, pipeline.pole_ids)
+            first_ns, last_ns = pipeline.predict_batch_offsets_ns(plan, latest_ns)
             frame_grants, replaced_bytes = draft.build_frame_grants(frame, self._ledger)
             if replaced_bytes:
                 hello_bytes = list(map(operator.sub, hello_bytes, replaced_bytes))
