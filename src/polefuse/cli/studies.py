@@ -1,13 +1,14 @@
 """polefuse studies"""
 
+import asyncio
 import logging
 import os
+import signal
 import ssl
 from pathlib import Path
 from typing import Annotated, Final
 
 import typer
-from aiohttp import web
 
 from polefuse.archive.layout import read_manifest
 from polefuse.archive.store import Store
@@ -18,6 +19,7 @@ from polefuse.client import Client
 from polefuse.config.site import format_url, is_loopback_host
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
+from polefuse.http_server import serve_http
 from polefuse.logs import configure_logging
 from polefuse.server.dashboard.studies import StudyEndpoints
 
@@ -65,14 +67,16 @@ def run_command(
     configure_logging(logging.StreamHandler())
     os.nice(_NICENESS)  # The host may also run a node.
     url = format_url("https" if tls else "http", host, port)
+
+    async def serve_until_signal() -> None:
+        stop = asyncio.Event()
+        for number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(number, stop.set)
+        async with serve_http(endpoints.build_application(), host, port, tls, _SHUTDOWN_TIMEOUT_S):
+            print(f"Studies: {url}/", flush=True)
+            await stop.wait()
+
     try:
-        web.run_app(
-            endpoints.build_application(),
-            host=host,
-            port=port,
-            ssl_context=tls,
-            shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
-            print=lambda _: print(f"Studies: {url}/", flush=True),
-        )
+        asyncio.run(serve_until_signal())
     except OSError as error:
         raise InputError(f"--listen {listen}: {error.strerror}") from None

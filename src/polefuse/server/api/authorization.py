@@ -37,16 +37,20 @@ def require_scope(scope: set[str], intersections: Collection[str | None], **fiel
 
 
 class Authorizer:
-    """Maps bearer tokens to roles, and disconnects the open requests of ended tokens."""
+    """Maps bearer tokens to roles, and disconnects the open requests of ended tokens.
+
+    read_time_s can step back when a wrong clock is corrected, so an expiry is not final.
+    """
 
     def __init__(
         self,
         verify_node_proof: Callable[[str], bool] = lambda _: False,
         read_time_s: Callable[[], float] = time.time,
+        is_time_confirmed: Callable[[], bool] = lambda: True,
     ) -> None:
-        self._read_time_s = read_time_s
-        self._expiry_times_s: dict[str, float] = {}  # by digest, of the tokens in _roles
-        self._next_expiry_s = math.inf
+        self._read_time_s, self._is_time_confirmed = read_time_s, is_time_confirmed
+        self._expiry_times_s: dict[str, float] = {}  # by digest
+        self._expired_digests: set[str] = set()  # at the previous expire_tokens
         self._verify_node_proof = verify_node_proof
         self._proof_digests: set[str] = set()  # of the proofs of the valid root keys
         self._scopes: dict[str, set[str]] = {}  # by digest, the intersection IDs of limited tokens
@@ -78,19 +82,25 @@ class Authorizer:
         self._expiry_times_s = {
             item.sha256: item.expires_at.timestamp() for item in access.tokens if item.expires_at
         }
-        self._next_expiry_s = -math.inf
+        self._close_requests(self._roles if keeps_requests else ())
         self.expire_tokens()
-        if not keeps_requests:
-            self._close_requests(kept_digests=())
 
     def expire_tokens(self) -> None:
-        """Stop accepting the tokens that have expired, and end their requests. Call it often."""
-        if (now_s := self._read_time_s()) < self._next_expiry_s:
-            return
-        for digest in [key for key, time_s in self._expiry_times_s.items() if time_s <= now_s]:
-            del self._expiry_times_s[digest], self._roles[digest]
-        self._next_expiry_s = min(self._expiry_times_s.values(), default=math.inf)
-        self._close_requests(self._roles)
+        """End the requests of the tokens that have expired. Call it often."""
+        now_s, previous = self._read_time_s(), self._expired_digests
+        times_s = self._expiry_times_s.items()
+        self._expired_digests = {digest for digest, time_s in times_s if time_s <= now_s}
+        if not self._expired_digests <= previous:
+            self._close_requests(self._roles.keys() - self._expired_digests)
+
+    def _require_unexpired(self, digest: str) -> None:
+        if self._read_time_s() < self._expiry_times_s.get(digest, math.inf):
+            self._expired_digests.discard(digest)
+        elif self._is_time_confirmed():
+            raise ApiError(HTTPStatus.UNAUTHORIZED, _INVALID_TOKEN_MESSAGE)
+        else:
+            message = "the token has expired by this node's clock, which no peer has confirmed"
+            raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
 
     def _close_requests(self, kept_digests: Container[str]) -> None:
         for transport, digest in list(self._open_requests.items()):
@@ -134,6 +144,7 @@ class Authorizer:
                 role = PEER_ROLE
             if role is None or scheme.lower() != "bearer":
                 raise ApiError(HTTPStatus.UNAUTHORIZED, _INVALID_TOKEN_MESSAGE)
+            self._require_unexpired(digest)
             if role not in roles:
                 raise ApiError(HTTPStatus.FORBIDDEN, f"a {role} token may not use this endpoint")
             scope, resource = self._scopes.get(digest, set()), request.match_info.route.resource

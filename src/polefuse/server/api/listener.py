@@ -12,6 +12,7 @@ from typing import Final, cast
 
 from aiohttp import web
 
+from polefuse.http_server import create_protocol
 from polefuse.logs import log_warning
 from polefuse.server.api.connections import CONNECTION_KEY, ApiConnection, ConnectionPool
 from polefuse.server.api.responses import ApiError
@@ -61,14 +62,7 @@ async def serve_application(
 ) -> None:
     """Serve application on listener until cancelled."""
     loop = asyncio.get_running_loop()
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        handler_cancellation=True,
-        keepalive_timeout=_KEEPALIVE_TIMEOUT_S,
-        auto_decompress=False,
-        lingering_time=_LINGERING_TIME_S,
-    )
+    runner = web.AppRunner(application, handler_cancellation=True)
     await runner.setup()
     server = runner.server
     assert server is not None
@@ -98,7 +92,13 @@ async def serve_application(
                 # Handshakes for clients that timed out would keep a long backlog from draining.
                 connection.close()
                 continue
-            protocol = ApiConnection(pool, server())
+            handler = create_protocol(
+                server,
+                keepalive_timeout=_KEEPALIVE_TIMEOUT_S,
+                auto_decompress=False,
+                lingering_time=_LINGERING_TIME_S,
+            )
+            protocol = ApiConnection(pool, handler)
             handshake = tasks.create_task(start_connection(connection, protocol))
             protocol.abort_connection = handshake.cancel
             pool.add_connection(protocol)

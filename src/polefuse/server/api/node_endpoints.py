@@ -29,6 +29,8 @@ SERVING_HEADER: Final = "Polefuse-Serving"
 GENERATION_HEADER: Final = "Polefuse-Generation"
 # The result of Revocations.compute_rank for the node's revocations.
 REVOCATIONS_RANK_HEADER: Final = "Polefuse-Revocations-Rank"
+# In nanoseconds. Only a node with a ready replica sends it.
+GROUP_TIME_HEADER: Final = "Polefuse-Group-Time"
 _ADOPTION_POLL_INTERVAL_S: Final = 0.1
 _DOCUMENT_SLICE_BYTES: Final = 256 << 10
 _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
@@ -45,7 +47,7 @@ class NodeEndpoints:
     """Every worker answers for its whole node.
 
     get_served_revision returns NodeContext.served_access_revision, and is_behind whether a peer
-    has a newer access list.
+    has a newer access list. read_replica_time_ns returns the group time, or None without a replica.
     """
 
     def __init__(
@@ -57,7 +59,9 @@ class NodeEndpoints:
         get_served_revision: Callable[[], int],
         is_behind: Callable[[], bool],
         data_path: Path,
+        read_replica_time_ns: Callable[[], int | None],
     ) -> None:
+        self._read_replica_time_ns = read_replica_time_ns
         self.configuration = configuration
         self._status = status
         self._supervisor = supervisor
@@ -100,6 +104,8 @@ class NodeEndpoints:
             response.headers[CONFIGURATION_TAG_HEADER] = tag
             response.headers[GENERATION_HEADER] = site.generation
             response.headers[REVOCATIONS_RANK_HEADER] = str(self.configuration.revocations_rank)
+            if (group_ns := self._read_replica_time_ns()) is not None:
+                response.headers[GROUP_TIME_HEADER] = str(group_ns)
             with contextlib.suppress(ApiError):
                 await self.verify_access_list()
                 response.headers[SERVING_HEADER] = "1"

@@ -23,10 +23,12 @@ from polefuse.server.api.node_endpoints import (
     ACCESS_REVISION_HEADER,
     CONFIGURATION_TAG_HEADER,
     GENERATION_HEADER,
+    GROUP_TIME_HEADER,
     REVOCATIONS_RANK_HEADER,
     SERVING_HEADER,
     format_configuration_tag,
 )
+from polefuse.server.disk.run_record import adopt_peer_time
 from polefuse.server.network.credentials import Credentials
 from polefuse.server.network.tls import TlsContexts
 from polefuse.server.runtime.control import ChangeReply, RequestKind, SupervisorChannel
@@ -301,11 +303,14 @@ class ConfigurationSynchronizer:
         self, node: Node, path: str, headers: dict[str, str]
     ) -> tuple[int, bytes]:
         """Return the HTTP status and the body. An unreachable or incompatible node gives 503."""
+        request_ns = time.monotonic_ns()
         try:
             async with self._open_response(node, path, headers) as response:
                 problem = describe_incompatibility(response.headers)
                 if not (problem := problem or self._describe_older_generation(response.headers)):
                     self._record_revision(node, response.headers)
+                    if group_time := response.headers.get(GROUP_TIME_HEADER):
+                        adopt_peer_time(self._context, int(group_time), request_ns)
                     return response.status, await response.read()
                 log_warning("peer_incompatible", peer=node.id, reason=problem)
         except aiohttp.ClientConnectorCertificateError as error:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Awaitable, Callable, Collection, Generator
 from datetime import tzinfo
 from http import HTTPStatus
@@ -24,19 +23,17 @@ from polefuse.archive.layout import COUNT_KEYS
 from polefuse.archive.periods import BinSize, load_time_zone, parse_time
 from polefuse.archive.store import DamagedFileError, Store, StoreError
 from polefuse.archive.track_query import read_clip
-from polefuse.client import Client, RequestError, ServiceUnavailableError
-from polefuse.config.access import hash_token
+from polefuse.client import Client
 from polefuse.errors import InputError
 from polefuse.logs import log_error
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.dashboard.endpoints import DashboardEndpoints
+from polefuse.server.dashboard.token_verifier import Scope, TokenVerifier
 
 Value = TypeVar("Value")
-Scope = Collection[int] | None  # the intersections of a limited token
 Parts = Generator[Any, None, None]
 
-# The site is asked again about a token after this long, so a revocation takes as long to apply.
-_TOKEN_LIFETIME_S: Final = 10.0
+_TOKEN_CHECK_INTERVAL_S: Final = 1.0  # during a response
 _MAX_QUERY_COUNT: Final = 4
 _CHUNK_BYTES: Final = 1 << 20
 _SCOPE_KEY: Final = web.RequestKey[Any]("study_scope")
@@ -132,8 +129,7 @@ class StudyEndpoints:
     """Answers from store. open_client connects to the site with a token, which it thus verifies."""
 
     def __init__(self, store: Store, open_client: Callable[[str], Client]) -> None:
-        self._store, self._open_client = store, open_client
-        self._scopes: dict[str, tuple[float, Scope]] = {}  # by digest, with the time of expiry
+        self._store, self._tokens = store, TokenVerifier(open_client)
         self._queries = asyncio.Semaphore(_MAX_QUERY_COUNT)
 
     def build_application(self) -> web.Application:
@@ -150,33 +146,25 @@ class StudyEndpoints:
         return application
 
     async def _find_scope(self, request: web.Request) -> Scope:
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        if scheme.lower() != "bearer" or not (token and token.isascii() and token.isprintable()):
-            raise ApiError(HTTPStatus.UNAUTHORIZED, "missing or invalid bearer token")
-        digest, now_s = hash_token(token), time.monotonic()
-        self._scopes = {key: item for key, item in self._scopes.items() if item[0] > now_s}
-        if digest in self._scopes:
-            return self._scopes[digest][1]
-        scope: Scope = None
-        try:
-            async with self._open_client(token) as client:
-                await client.connection.fetch_hedged(client.connection.known_urls, "/v1/site")
-        except RequestError as error:
-            if error.http_status != HTTPStatus.FORBIDDEN:
-                raise ApiError(HTTPStatus.UNAUTHORIZED, "the site refuses this token") from None
-            scope = set(error.intersection_names)
-        except ServiceUnavailableError:
-            raise ApiError(
-                HTTPStatus.SERVICE_UNAVAILABLE, "no node of the site can verify the token"
-            ) from None
-        self._scopes[digest] = now_s + _TOKEN_LIFETIME_S, scope
-        return scope
+        return await self._tokens.find_scope(request.headers.get("Authorization", ""))
+
+    async def _abort_when_refused(self, request: web.Request) -> None:
+        """End the response to request once its token is no longer verified."""
+        with contextlib.suppress(ApiError):
+            while await self._find_scope(request) == request[_SCOPE_KEY]:
+                await asyncio.sleep(_TOKEN_CHECK_INTERVAL_S)
+        if request.transport:
+            request.transport.abort()
 
     def _guard_handler(self, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
             try:
                 request[_SCOPE_KEY] = await self._find_scope(request)
-                return await handler(request)
+                monitor = asyncio.create_task(self._abort_when_refused(request))
+                try:
+                    return await handler(request)
+                finally:
+                    monitor.cancel()
             except ApiError as error:
                 return error.build_response()
             except InputError as error:

@@ -39,7 +39,13 @@ from polefuse.server.configuration.maps import MapSynchronizer
 from polefuse.server.configuration.sync import ConfigurationSynchronizer
 from polefuse.server.disk.departed_replicas import DepartedReplicas
 from polefuse.server.disk.generations import claim_sector_directory
-from polefuse.server.disk.run_record import read_group_ns, start_run_recorder, update_group_time
+from polefuse.server.disk.run_record import (
+    has_replica_time,
+    is_group_time_confirmed,
+    read_group_ns,
+    start_run_recorder,
+    update_group_time,
+)
 from polefuse.server.history.jobs import ReplicaFiles, RequestJob, ServeJob
 from polefuse.server.history.process import HistoryProcess
 from polefuse.server.network.peer_identities import PeerIdentities
@@ -112,7 +118,9 @@ class _Worker:
         )
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
         self._authorizer = Authorizer(
-            identities.verify_proof, lambda: read_group_ns(context) / SECOND_NS
+            identities.verify_proof,
+            lambda: read_group_ns(context) / SECOND_NS,
+            lambda: is_group_time_confirmed(context),
         )
         self._throttle = BackgroundThrottle(load, lambda: load.connection_share)
         self._read_throttle = BackgroundThrottle(load, lambda: load.read_share)
@@ -125,6 +133,7 @@ class _Worker:
             lambda: context.served_access_revision.value,
             lambda: self._is_behind,
             context.data_directory.path,
+            lambda: read_group_ns(context) if has_replica_time(context) else None,
         )
         self._synchronizer = ConfigurationSynchronizer(
             context, self._tls, self._supervisor, lambda: self._node.configuration
