@@ -24,8 +24,22 @@ A write owns the frames of which it has outcomes. In each file it replaces the r
 archived frames only grows, in any order of writers. Coverage is written last and read first. A unit to which a write would add no frame
 is not touched, so an archive without gaps keeps its bytes. The swap is `If-Match` on S3, and a comparison and a rename under `flock` in a directory.
 
-A hole is filled by writing its minutes as usual. Compaction merges minutes into a quarter hour even if that is complete, and deletes the day's
-copy, which is merged again. The writer of a day and the writer of a quarter hour each check for the other afterwards.
+A hole is filled by analysing its minutes as usual, and merging each into its quarter hour if that is complete. The day is only a copy, so it is deleted and merged again.
+`counts` and the days cannot be merged by frame. Their writer reads the file to replace before it reads the sources, so the swap fails if newer rows have arrived.
+
+## What failed
+
+The first version wrote a filled minute as a minute, for compaction to merge, and checked `counts` and days after writing them. It passed all tests and reproductions.
+A throwaway fuzzer then ran three writers with different gaps, random pauses and kills on one archive, and compared the result after a last undisturbed pass.
+
+| Version | Wrong archives |
+|---|--:|
+| First | 6 of 200 |
+| Current | 0 of 600 |
+
+In five, a day kept older rows, since the check after the write had been killed. In one, passages were missing; the likely cause is a minute that was deleted as merged and written again between two reads of its files.
+
+## The search
 
 The search lists the files of the frames that the nodes retain, and reads the coverage that it has not yet seen to be full. It runs at the start, every 5 minutes, and when
 the minute before a written one has disappeared. It asks the nodes for one frame per gap or minute.
@@ -34,8 +48,6 @@ the minute before a written one has disappeared. It asks the nodes for one frame
 
 - A neighbouring minute without a gap is not analysed again, so a road user who passed within seconds of a filled gap's edge can stay uncounted.
 - A filled minute uses the current map.
-- `counts` and the days are replaced whole, not merged. An archiver that is paused between merging `passages` and writing `counts`, while another fills more
-  of the same quarter hour, could write older counts. `write_unit` therefore compares them with `passages` again before it writes coverage.
 - The search verifies minutes and coverage files. It does not read tracks, or the other files of merged units.
 
 ## Reproductions

@@ -293,3 +293,38 @@ def test_minute_that_is_written_both_lost_and_served_has_the_served_rows(
             writer.write_minute(frames, first(frames))
         write_second()
         assert read_files(Path(archive.location)) == read_files(tmp_path / "expected")
+
+
+def test_fill_that_is_overtaken_by_a_larger_one_at_any_step_loses_no_row(tmp_path, read_events):
+    """The first is then killed after two more steps. The day and its quarter hour are complete."""
+    minutes, day = PERIOD[:1200], Unit(MIDNIGHT - DAY_FRAMES, DAY_FRAMES, 0)
+
+    def write_minute(archive, first_frame, store=None):
+        writer = archive.open_writer(first_frame, store=store)
+        frames = writer.seek_minute(first_frame)
+        writer.write_minute(frames, read_events(frames))
+        writer.compact_units(MIDNIGHT)
+
+    class OvertakenStore(Store):
+        def _write_file(self, path, content, previous):
+            if (step := next(steps)) == 0:
+                write_minute(Archive(self.location), minutes[600])
+            elif step == 2:
+                raise KilledError
+            return super()._write_file(path, content, previous)
+
+    expected, lost = Archive(str(tmp_path / "expected")), Archive(str(tmp_path / "lost"))
+    expected.write_period(read_events, minutes)
+    lost.write_period(lambda frames: [HistoryGap("lost", frames.start, frames.stop)], minutes)
+    for step_count in itertools.count():
+        directory = shutil.copytree(lost.location, tmp_path / str(step_count))
+        archive, steps = Archive(str(directory)), itertools.count(-step_count)
+        with contextlib.suppress(KilledError):
+            write_minute(archive, minutes[0], OvertakenStore(archive.location))
+        if next(steps) <= 0:
+            break
+        for hole in archive.open_writer(0).list_holes(minutes):
+            write_minute(archive, hole.start)
+        assert (directory / day.get_path("coverage")).exists()
+        assert read_files(directory) == read_files(tmp_path / "expected")
+    assert step_count > 10

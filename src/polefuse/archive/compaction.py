@@ -1,7 +1,8 @@
 """Merges minutes into quarter hours, and those into days. Each step can be repeated safely."""
 
+import contextlib
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, Final
 
 import pyarrow as pa
 
@@ -9,26 +10,28 @@ from polefuse.archive.layout import (
     DAY_FRAMES,
     MINUTE_FRAMES,
     QUARTER_FRAMES,
+    SCHEMAS,
     UNIT_TABLES,
     Unit,
     list_dates,
     list_minutes,
     list_quarters,
 )
-from polefuse.archive.store import DamagedFileError, MissingFileError, Store
+from polefuse.archive.store import DamagedFileError, MissingFileError, Store, encode_table
 from polefuse.archive.units import (
-    delete_unit,
     is_whole,
+    mark_frames,
     merge_periods,
     read_coverage,
     read_unit_table,
     sum_episodes,
     sum_volumes,
     verify_unit,
-    write_rows,
     write_unit,
 )
 from polefuse.logs import log_error
+
+_DAY_ATTEMPT_COUNT: Final = 3
 
 
 def _read_tables(store: Store, names: Sequence[str], units: Sequence[Unit]) -> dict[str, Any]:
@@ -39,23 +42,55 @@ def _read_tables(store: Store, names: Sequence[str], units: Sequence[Unit]) -> d
     }
 
 
+def _read_file(store: Store, path: str) -> bytes | None:
+    with contextlib.suppress(MissingFileError):
+        return store.read_bytes(path)
+    return None
+
+
+def _is_day_current(store: Store, day: Unit) -> bool:
+    """Return whether day has all its files, and every frame that its quarter hours have."""
+    if (coverage := read_coverage(store, day)) is None:
+        return False
+    names = ("counts", "totals", "conflicts") if store.has_sector_paths else UNIT_TABLES[DAY_FRAMES]
+    if not all(store.has_file(day.get_path(name)) for name in names):
+        return False
+    is_missing = ~mark_frames(coverage, day)[0].reshape(-1, QUARTER_FRAMES)
+    for quarter in list_quarters(store, day) if is_missing.any() else ():
+        mask = is_missing[(quarter.first_frame - day.first_frame) // QUARTER_FRAMES]
+        coverage = read_coverage(store, quarter) if mask.any() else None
+        if coverage is not None and (mark_frames(coverage, quarter)[0] & mask).any():
+            return False
+    return True
+
+
 def _write_day(store: Store, day: Unit) -> None:
-    if read_coverage(store, day) is None and (quarters := list_quarters(store, day)):
-        tables = _read_tables(store, ("counts", "conflicts", "episodes", "coverage"), quarters)
+    """Merge day. Its files are read before their sources, so that older rows replace no newer."""
+    for _ in range(_DAY_ATTEMPT_COUNT):
+        if _is_day_current(store, day) or not list_quarters(store, day):
+            return
+        paths = {name: day.get_path(name) for name in UNIT_TABLES[DAY_FRAMES]}
+        previous = {name: _read_file(store, path) for name, path in paths.items()}
+        names = ("counts", "conflicts", "episodes", "coverage")
+        tables = _read_tables(store, names, list_quarters(store, day))
         tables["totals"] = sum_volumes(tables["counts"], ("volume", "sum"), day)
         tables["episode_totals"] = sum_episodes(tables["episodes"])
         tables["coverage"] = merge_periods(tables["coverage"])
-        for name in UNIT_TABLES[DAY_FRAMES]:
-            write_rows(store, day, name, tables[name], None)
-        coverage = _read_tables(store, ["coverage"], list_quarters(store, day))["coverage"]
-        if merge_periods(coverage) != tables["coverage"]:  # Another archiver has filled a hole.
-            delete_unit(store, day)
+        for name, path in paths.items():
+            content = bytes(encode_table(tables[name].cast(SCHEMAS[name])))
+            if (old := previous[name]) is None:
+                is_written = store.create_file(path, content)
+            else:
+                is_written = old != content and store.replace_file(path, content, old)
+            if not is_written and _read_file(store, path) != content:
+                break
 
 
 def _merge_minutes(store: Store, quarter: Unit, minutes: Sequence[Unit]) -> None:
     """Add minutes to quarter, and delete them once its files have been read back whole."""
     try:
-        write_unit(store, quarter, _read_tables(store, UNIT_TABLES[MINUTE_FRAMES], minutes))
+        tables = _read_tables(store, UNIT_TABLES[MINUTE_FRAMES], minutes)
+        write_unit(store, quarter, tables, keeps_frames=True)
     except MissingFileError:
         if not is_whole(store, quarter):
             raise

@@ -17,6 +17,11 @@ from polefuse.errors import InputError
 _CONNECT_TIMEOUT_S, _REQUEST_TIMEOUT_S = 3, 20
 _ATTEMPT_COUNT: Final = 3
 _URL_PARAMETERS: Final = ("endpoint_override", "region", "scheme")
+_ERROR_TYPES: Final = {
+    HTTPStatus.NOT_FOUND: FileNotFoundError,
+    HTTPStatus.CONFLICT: FileExistsError,
+    HTTPStatus.PRECONDITION_FAILED: FileExistsError,
+}
 
 
 class S3Connection:
@@ -80,8 +85,7 @@ class S3Connection:
             yield {"Bucket": bucket, "Key": key}
         except ClientError as error:
             status = error.response["ResponseMetadata"]["HTTPStatusCode"]
-            is_conflict = status == HTTPStatus.PRECONDITION_FAILED
-            raise (FileExistsError if is_conflict else OSError)(str(error)) from None
+            raise _ERROR_TYPES.get(status, OSError)(str(error)) from None
         except BotoCoreError as error:
             raise OSError(str(error)) from None
 

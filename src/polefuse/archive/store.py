@@ -169,7 +169,11 @@ class Store:
                     publish_file(staged_path, Path(full_path))
                 else:
                     _replace_local_file(staged_path, Path(full_path), previous)
-            except FileExistsError:
+            except (FileExistsError, BlockingIOError):
+                return False
+            except FileNotFoundError:
+                if previous is None:
+                    raise
                 return False
         return True
 

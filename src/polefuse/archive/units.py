@@ -7,6 +7,7 @@ so it never claims a frame that another file of its unit lacks.
 
 import contextlib
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Any, Final
 
 import numpy as np
@@ -197,16 +198,14 @@ def _merge_rows(unit: Unit, name: str, stored: Any, table: Any, is_owned: FrameM
     return merged.take(np.argsort(get_array(merged, column) // MINUTE_FRAMES, kind="stable"))
 
 
-def write_rows(store: Store, unit: Unit, name: str, table: Any, is_owned: FrameMask | None) -> Any:
-    """Write table name of unit, and return its rows. Without is_owned, table replaces all rows."""
+def write_rows(store: Store, unit: Unit, name: str, table: Any, is_owned: FrameMask) -> None:
+    """Make the rows of table those of the frames of is_owned, in the file of table name."""
     options, encoded = (_TRACK_FILE_OPTIONS, ["class"]) if name == "tracks" else ({}, [])
-    table = merged = table.cast(SCHEMAS[name])
+    table = table.cast(SCHEMAS[name])
     content = encode_table(table, **options)
 
     def merge_content(previous: bytes) -> Any:
-        nonlocal merged
-        merged = table
-        if is_owned is not None and previous != memoryview(content).cast("B"):
+        if previous != memoryview(content).cast("B"):
             with contextlib.suppress(DamagedFileError):
                 stored = read_unit_table(store, unit, name, encoded=encoded).cast(table.schema)
                 merged = _merge_rows(unit, name, stored, table, is_owned)
@@ -214,7 +213,6 @@ def write_rows(store: Store, unit: Unit, name: str, table: Any, is_owned: FrameM
         return content
 
     store.update_file(unit.get_path(name), content, merge_content)
-    return merged
 
 
 def delete_unit(store: Store, unit: Unit) -> None:
@@ -229,36 +227,43 @@ def _delete_outdated_day(store: Store, unit: Unit) -> None:
         delete_unit(store, day)
 
 
-def _write_sums(store: Store, quarter: Unit, passages: Any) -> None:
-    """Write the tables that follow from passages, and again if another archiver adds to those."""
-    while True:
-        write_rows(store, quarter, "legs", build_leg_table(store, quarter, passages), None)
-        counts = sum_volumes(passages, ([], "count_all"), quarter)
-        write_rows(store, quarter, "counts", counts, None)
-        previous, passages = passages, read_unit_table(store, quarter, "passages")
-        if passages.cast(previous.schema) == previous:
-            return
+def _write_sums(store: Store, quarter: Unit) -> None:
+    """Write the tables that follow from passages, which are read after the file to replace."""
+
+    def encode_sums(name: str, _: bytes = b"") -> Any:
+        passages = read_unit_table(store, quarter, "passages")
+        if name == "legs":
+            return encode_table(build_leg_table(store, quarter, passages).cast(SCHEMAS[name]))
+        return encode_table(sum_volumes(passages, ([], "count_all"), quarter).cast(SCHEMAS[name]))
+
+    for name in ("legs", "counts"):
+        store.update_file(quarter.get_path(name), encode_sums(name), partial(encode_sums, name))
 
 
-def write_unit(store: Store, unit: Unit, tables: Mapping[str, Any]) -> None:
+def write_unit(
+    store: Store, unit: Unit, tables: Mapping[str, Any], keeps_frames: bool = False
+) -> None:
     """Add tables, which are those that a minute has, to a minute or a quarter hour.
 
+    With keeps_frames, the rows of the frames that a whole unit already has stay as they are.
     Raise DamagedFileError if a damaged file has frames that tables lack.
     """
     is_owned, is_gap = mark_frames(tables["coverage"], unit)
     if (coverage := read_coverage(store, unit)) is not None:
         has_outcome, has_gap = mark_frames(coverage, unit)
         is_new = ~has_outcome & (is_owned | (is_gap & ~has_gap))
-        if not is_new.any() and is_whole(store, unit):
-            return
+        if is_whole(store, unit):
+            if not is_new.any():
+                return
+            is_owned &= ~(has_outcome & keeps_frames)
         if (has_outcome & ~is_owned).any():
             verify_unit(store, unit)
             episodes = read_unit_table(store, unit, "episodes")  # They may have been derived.
             store.create_table(unit.get_path("episodes"), episodes)
     _delete_outdated_day(store, unit)
-    passages = write_rows(store, unit, "passages", tables["passages"], is_owned)
+    write_rows(store, unit, "passages", tables["passages"], is_owned)
     if unit.frame_count == QUARTER_FRAMES:
-        _write_sums(store, unit, passages)
+        _write_sums(store, unit)
     for name in ("conflicts", "episodes"):
         write_rows(store, unit, name, tables[name], is_owned)
     write_rows(store, unit, "coverage", merge_periods(tables["coverage"]), is_owned)

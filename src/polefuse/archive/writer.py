@@ -281,7 +281,9 @@ class ShardWriter:
             "coverage": coverage,
         }
         self._describe_intersections(coverage, set(intersections))
-        write_unit(self.store, unit, tables)
+        # The minutes of a complete quarter hour may be deleted at any time.
+        is_merged = read_coverage(self.store, quarter) is not None
+        write_unit(self.store, quarter if is_merged else unit, tables)
         if unit.first_frame == self._written_stop:
             previous = Unit(unit.first_frame - MINUTE_FRAMES, MINUTE_FRAMES, unit.shard)
             paths = (
