@@ -5,7 +5,7 @@ from typing import Final
 # Programs that differ in one of these cannot work together; tests/test_formats.py guards them.
 POLE_PROTOCOL_VERSION: Final = 4
 LEGACY_POLE_PROTOCOL_VERSION: Final = 3  # nodes accept it too; it differs in the upload cipher
-PEER_PROTOCOL_VERSION: Final = 4  # also covers the configuration and the admin endpoints
+PEER_PROTOCOL_VERSION: Final = 5  # also covers the configuration and the admin endpoints
 
 MILLISECOND_NS: Final = 1_000_000
 SECOND_NS: Final = 1_000_000_000

@@ -6,13 +6,23 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from polefuse.adapters.detectors import ControllerSettings, DetectorBank, Zone
 from polefuse.config.site import HELLO_WIRE_BYTES
 from polefuse.constants import IP_UDP_HEADER_BYTES
-from polefuse.results.rendering import render_result
-from polefuse.results.schema import ImpairedPole, UnobservedArea, parse_result
+from polefuse.results.schema import ImpairedPole, UnobservedArea
 from polefuse.wire.field_of_view import parse_fragment
 from polefuse.wire.hello import parse_hello
+from tests.support.pole.coverage import (
+    CARS,
+    EAST_HALF_M,
+    EAST_LANE,
+    KERB,
+    WEST_HALF_M,
+    WEST_LANE,
+    cut_poles,
+    list_eastern_cars,
+    list_unobserved_zones,
+    run_results,
+)
 from tests.support.pole.detectors import (
     Detector,
     DetectorCluster,
@@ -21,18 +31,6 @@ from tests.support.pole.detectors import (
     list_nothing,
 )
 from tests.support.sector_cluster import RADIO_DELAY_NS
-
-CARS = build_cars(spacing_m=28)
-WEST_LANE, EAST_LANE, KERB = range(3)
-ZONES = [
-    Zone("vehicle", 1, [(-30, -3.5), (-15, -3.5), (-15, 0), (-30, 0)]),
-    Zone("vehicle", 2, [(15, 0), (30, 0), (30, 3.5), (15, 3.5)]),
-    Zone("pedestrian", 1, [(20, 3), (22, 3), (22, 5), (20, 5)]),
-]
-
-
-def list_eastern_cars(time_s):
-    return [user for user in CARS(time_s) if user.position_m.real > 0]
 
 
 def list_all_users(time_s):
@@ -45,24 +43,6 @@ def start_cluster(rate_hz=10, learning_frames=60, **options):
     cluster = DetectorCluster([[Detector(scene, rate_hz=rate_hz)] for scene in scenes], **options)
     cluster.run_frames(learning_frames)
     return cluster
-
-
-def cut_poles(cluster, *poles):
-    cluster.filter_uplink = lambda item: None if item.pole in poles else RADIO_DELAY_NS
-
-
-def run_results(cluster, frame_count):
-    known_count = len(cluster.outcomes)
-    cluster.run_frames(frame_count)
-    outcomes = list(cluster.outcomes.items())[known_count:]
-    results = [parse_result(render_result(packed, frame, 0)) for frame, packed in outcomes]
-    return [result for result in results if result.status == "result"]
-
-
-def list_unobserved_zones(result, **settings):
-    bank = DetectorBank(ControllerSettings(0, "controller", "private", ZONES, **settings))
-    bank.add_result(result, result.capture_time_ms / 1000, 0)
-    return bank.list_fail_safe_zones(0)
 
 
 def assert_only_pole_1_is_missing(results):
@@ -198,8 +178,6 @@ def test_after_a_restart_of_all_nodes_coverage_is_learned_again():
     assert_only_pole_1_is_missing(results[-10:])
 
 
-EAST_HALF_M = (-60j, 60 - 60j, 60 + 60j, 60j)
-WEST_HALF_M = tuple(-point for point in EAST_HALF_M)
 CIRCLE_M = tuple(cmath.rect(70, cmath.pi * index / 6) for index in range(12))
 
 

@@ -91,6 +91,13 @@ def test_declared_field_of_view_vouches_for_a_distant_lane_without_traffic():
     assert [is_unobserved(result, x_m, -3) for x_m in (-145, -125, -115, -50)] == [1, 1, 0, 0]
 
 
+@pytest.mark.parametrize("field_m", [None, (-160 - 6j, 20 - 6j, 20 + 3.2j, -160 + 3.2j)])
+def test_distant_lane_beside_the_view_is_unobserved(field_m):
+    cluster = start_cluster(list_inbound_cars, (), field_m=field_m)
+    result = run_results(cluster, 150)[-1]
+    assert [is_unobserved(result, -100, y_m) for y_m in (-11, -3, 5.5)] == [1, 0, 1]
+
+
 def test_distant_vehicles_form_no_hazard():
     def list_cars(time_s):
         gap_m = 30 - 10 * (time_s % 2.4)

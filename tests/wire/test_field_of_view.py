@@ -8,12 +8,17 @@ import pytest
 
 from polefuse.errors import InputError
 from polefuse.pole.declaration import convert_field_of_view
-from polefuse.sector.coverage.declarations import DeclarationTable, find_faced_cells
+from polefuse.sector.coverage.declarations import (
+    AWAITED_DECLARATION,
+    DeclarationTable,
+    find_faced_cells,
+)
 from polefuse.sector.coverage.grid import CELL_CENTRES_M
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.field_of_view import (
     Declaration,
     FieldOfView,
+    join_fragments,
     parse_fragment,
     seal_fragment,
     split_declaration,
@@ -23,14 +28,21 @@ from polefuse.wire.field_of_view import (
 TRIANGLE_M = ((0.0, 0.0), (250.0, -250.0), (30.125, 20.0))
 SQUARE_M = ((0.0, 0.0), (10.0, 0.0), (10.0, 10.0), (0.0, 10.0))
 DECLARATION = Declaration((FieldOfView(TRIANGLE_M, ()), FieldOfView(SQUARE_M, SQUARE_M)), True)
-SESSIONS = {7: SimpleNamespace(boot_id=1)}
+
+
+def get_declaration(table, boot_id=1, frame=0):
+    session = SimpleNamespace(boot_id=boot_id, boot_frame=0)
+    sessions = SimpleNamespace(by_pole={7: session}, newest_boot_frame=boot_id)
+    return table.get_sensor_sets(sessions, frame)[7].declaration
 
 
 def test_fragments_reassemble_in_any_order_for_the_current_boot_only():
     table, (first, second) = DeclarationTable(), split_declaration(7, 5, DECLARATION)
-    assert table.add_fragment(1, second) and table.collect_declarations(SESSIONS) == {}
-    assert table.add_fragment(1, first) and table.collect_declarations(SESSIONS) == {7: DECLARATION}
-    assert table.collect_declarations({7: SimpleNamespace(boot_id=2)}) == {}
+    assert get_declaration(table) == Declaration()
+    assert table.add_fragment(1, second) and get_declaration(table) == AWAITED_DECLARATION
+    assert table.add_fragment(1, first) and get_declaration(table) == DECLARATION
+    assert get_declaration(table, boot_id=2) == AWAITED_DECLARATION
+    assert get_declaration(table, boot_id=2, frame=1200) == Declaration()
 
 
 def test_newer_revision_withdraws_the_older_one_which_a_replay_does_not_restore():
@@ -38,7 +50,32 @@ def test_newer_revision_withdraws_the_older_one_which_a_replay_does_not_restore(
     assert all(table.add_fragment(1, item) for item in old)
     assert table.add_fragment(1, split_declaration(7, 0, DECLARATION)[0])
     assert not any(table.add_fragment(1, item) for item in old)
-    assert table.collect_declarations(SESSIONS) == {}
+    assert get_declaration(table) == AWAITED_DECLARATION
+
+
+def build_fragments(polygon_count, vertex_count):
+    polygons = [
+        tuple((float(index), float(vertex)) for vertex in range(vertex_count))
+        for index in range(polygon_count)
+    ]
+    return split_declaration(7, 5, Declaration(tuple(map(FieldOfView, polygons)), True))
+
+
+@pytest.mark.parametrize(("polygon_count", "vertex_count"), [(17, 3), (1, 13), (1, 2), (148, 1)])
+def test_declaration_beyond_the_limits_faces_nothing(polygon_count, vertex_count):
+    table = DeclarationTable()
+    for fragment in build_fragments(polygon_count, vertex_count):
+        table.add_fragment(1, fragment)
+    assert get_declaration(table) == AWAITED_DECLARATION
+
+
+def test_only_the_fragments_of_the_largest_declaration_are_parsed():
+    key, fragments = PoleKey(bytes(32)), build_fragments(16, 12)
+    assert [parse_fragment(seal_fragment(key, 1, item)) for item in fragments] == fragments
+    assert len(join_fragments(fragments).fields) == 16
+    assert join_fragments(fragments[:-1]) is None
+    further = fragments[-1]._replace(position=len(fragments))
+    assert parse_fragment(seal_fragment(key, 1, further)) is None
 
 
 def test_fragment_is_valid_only_unchanged_and_for_its_boot():

@@ -35,7 +35,7 @@ from polefuse.wire.downlink import (
     parse_downlink_header,
 )
 from polefuse.wire.drops import DropReason
-from polefuse.wire.field_of_view import seal_fragment
+from polefuse.wire.field_of_view import RUN_ID_COUNT, seal_fragment
 from polefuse.wire.grant import Grant, parse_grant
 from polefuse.wire.hello import (
     BUNDLE_FINGERPRINT_BYTES,
@@ -107,7 +107,7 @@ class PoleAgent:
         self.reply_monotonic_ns = now[0]
         self.newest_granted_frame = 0
         self.drop_counts: Counter[DropReason] = Counter()
-        self._pole = pole_file.pole
+        self._pole, self._run_id = pole_file.pole, boot_id % RUN_ID_COUNT
         self._boots: deque[_Boot] = deque(maxlen=2)  # the newest first
         self._parse_grant = functools.lru_cache(1)(parse_grant)
         self._phase_ns = pole_file.phase_ms * MILLISECOND_NS
@@ -133,6 +133,7 @@ class PoleAgent:
         """Start a boot under secret. The grants of the previous boot are still spent."""
         if not 0 < boot_id < 2**63:
             raise ValueError(f"boot_id must be a positive 63-bit number, got {boot_id}")
+        boot_id += self._run_id - boot_id % RUN_ID_COUNT
         key, boot_id = PoleKey(secret), tag_boot_id(secret, boot_id)
         long_tag_cipher = key.derive_upload_cipher(boot_id, LONG_UPLOAD_TAG_BYTES)
         self._boots.appendleft(
@@ -319,7 +320,7 @@ class PoleAgent:
         return [(node, seal_hello(self._boots[0].key, hello, node))]
 
     def _poll_fragment(self, has_hello: bool) -> list[tuple[int, bytes]]:
-        self._declarations.set_fields(self.views.list_fields_of_view())
+        self._declarations.set_fields(self.views.list_fields_of_view(), self.views.removal_count)
         if (claimed := self._declarations.claim_slot(has_hello, len(self.replicas))) is None:
             return []
         (index, fragment), boot = claimed, self._boots[0]

@@ -6,9 +6,13 @@ from typing import Annotated, Final
 import msgspec
 
 from polefuse.errors import InputError
+from polefuse.pole.encoder import MAX_SENSORS_PER_POLE
 from polefuse.wire.field_of_view import (
+    FIRST_REVISION,
     MAX_COORDINATE_M,
+    MAX_POLYGON_COUNT,
     MAX_VERTEX_COUNT,
+    MIN_VERTEX_COUNT,
     REVISION_COUNT,
     Declaration,
     FieldOfView,
@@ -18,11 +22,12 @@ from polefuse.wire.field_of_view import (
 
 # Fragments use the slots that need no hello, and one slot after this many hellos in a row.
 _MAX_HELLO_RUN: Final = 3
+assert len(FieldOfView._fields) * MAX_SENSORS_PER_POLE <= MAX_POLYGON_COUNT
 
 _Coordinate = Annotated[float, msgspec.Meta(ge=-MAX_COORDINATE_M, le=MAX_COORDINATE_M)]
 _Polygon = Annotated[
     tuple[tuple[_Coordinate, _Coordinate], ...],
-    msgspec.Meta(min_length=3, max_length=MAX_VERTEX_COUNT),
+    msgspec.Meta(min_length=MIN_VERTEX_COUNT, max_length=MAX_VERTEX_COUNT),
 ]
 
 
@@ -52,15 +57,23 @@ class DeclarationSender:
     """
 
     def __init__(self, pole: int) -> None:
-        self._pole, self._revision, self._declaration = pole, 0, Declaration()
+        self._pole, self._revision, self._declaration = pole, FIRST_REVISION - 1, Declaration()
+        self._removal_count = 0
         self._fragments: list[Fragment] = []
         self._sent_count = self._hello_count = 0  # of this revision; since the newest fragment
 
-    def set_fields(self, fields: Sequence[FieldOfView | None]) -> None:
-        """Declare fields, one per sensor. A pole that has never declared one sends nothing."""
+    def set_fields(self, fields: Sequence[FieldOfView | None], removal_count: int) -> None:
+        """Declare fields, one per sensor. removal_count counts the sensors removed so far.
+
+        A pole that has neither declared a field nor removed a sensor sends nothing.
+        """
         declared = tuple(item for item in fields if item is not None)
-        if (declaration := Declaration(declared, None not in fields)) != self._declaration:
-            self._declaration, self._revision = declaration, (self._revision + 1) % REVISION_COUNT
+        declaration = Declaration(declared, None not in fields)
+        if removal_count != self._removal_count and not self._fragments:
+            self._revision = FIRST_REVISION  # which replicas assume without a declaration
+        if (declaration, removal_count) != (self._declaration, self._removal_count):
+            self._declaration, self._removal_count = declaration, removal_count
+            self._revision = (self._revision + 1) % REVISION_COUNT
             self._fragments = split_declaration(self._pole, self._revision, declaration)
             self._sent_count = 0
 

@@ -49,6 +49,7 @@ class EncoderFailure(NamedTuple):
 class _Sensor:
     source: Image | ViewState = ViewState.OUTDATED  # its newest image, or why it has none
     image: Image | None = None  # outlives a failure, after which it may be repeated
+    has_had_image: bool = False
     field_of_view_m: FieldOfView | None = None  # of its newest view
     failure_cause: str = ""  # of ViewState.ENCODER_ERROR
     clock: SensorClock = field(default_factory=SensorClock)
@@ -103,11 +104,13 @@ class ViewMonitor:
 
     Attributes:
         newest: Each sensor's newest image, or the reason why it has none.
+        removal_count: Of the sensors that had an image, and were then taken out of service.
     """
 
     def __init__(self, bundle: ModelBundle) -> None:
         self.newest = PoleView((ViewState.OUTDATED,), None)
         self.tracker = TokenTracker(bundle)
+        self.removal_count = 0
         self._sensors = {_UNNAMED: _Sensor()}
 
     def add_output(
@@ -141,7 +144,7 @@ class ViewMonitor:
     def discard_image(self) -> None:
         """Forget the newest images, whose ages are unknown after a step of the clock."""
         self._sensors = {
-            name: _Sensor(field_of_view_m=item.field_of_view_m)
+            name: _Sensor(has_had_image=item.has_had_image, field_of_view_m=item.field_of_view_m)
             for name, item in self._sensors.items()
         }
         self.newest = PoleView((ViewState.OUTDATED,) * len(self._sensors), None)
@@ -175,6 +178,8 @@ class ViewMonitor:
             cause = f"the encoder has named more than {MAX_SENSORS_PER_POLE} sensors"
             return self._split_output(EncoderFailure(cause))
         if names != list(self._sensors):
+            removed = (item for name, item in self._sensors.items() if name not in names)
+            self.removal_count += sum(item.has_had_image for item in removed)
             self._sensors = {name: self._sensors.get(name, _Sensor()) for name in names}
             self._sensors = self._sensors or {_UNNAMED: _Sensor(ViewState.BLIND)}
         return outputs
@@ -206,6 +211,7 @@ class ViewMonitor:
             sensor.image.is_repeated, sensor.source = True, sensor.image
         else:
             sensor.source = sensor.image = Image(encoded, rows, checksum, capture_ns, arrival_ns)
+            sensor.has_had_image = True
             return True
         return False
 

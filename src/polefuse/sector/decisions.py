@@ -68,7 +68,7 @@ class DecisionFollower:
             standbys = {*self.settings.members} - {self._replica.identity.node}
             messages = self.snapshots.build_messages(pipeline, decision.frame, standbys)
             if self._load.level < LoadLevel.SATURATED:
-                messages = attach_maps(pipeline.coverage_maps, messages)
+                messages = attach_maps(pipeline.coverage_maps, self._ingest.declarations, messages)
             effects.messages += messages
         frame = decision.frame + PLAN_LEAD_FRAMES
         self._proposer.adopt_blocked_target(frame)

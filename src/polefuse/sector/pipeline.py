@@ -376,8 +376,9 @@ class SectorPipeline:
         reason: AbstainReason,
     ) -> SectorOutcome:
         layout, is_incomplete = self.layout, fused.is_incomplete
+        self.coverage_maps.fields.set_pose_errors(self.fusion.calibration.get_pose_errors())
         impairments, unobserved = self.coverage_maps.build_tables(
-            frame, evidence.reasons, is_incomplete
+            frame, evidence.reasons, self.is_departed, is_incomplete
         )
         return SectorOutcome(
             model_hash=self._bundle.hash,

@@ -369,8 +369,10 @@ class FrameProposer:
             pipeline.views.set_duplicate_poles(
                 self._sessions.list_duplicate_poles(collection.frame)
             )
-            declarations = self._ingest.declarations.collect_declarations(self._sessions.by_pole)
-            pipeline.coverage_maps.set_declarations(declarations)
+            sensor_sets = self._ingest.declarations.get_sensor_sets(
+                self._sessions, collection.frame
+            )
+            pipeline.coverage_maps.fields.set_sensors(sensor_sets)
             outcome = yield from pipeline.fuse_frame(collection, grants, reason)
             self.outcomes.record_proposal(collection.frame, self._pipeline_settings)
             yield

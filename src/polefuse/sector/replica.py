@@ -94,7 +94,8 @@ class SectorReplica(SectorQueries):
             self._effects.messages += answers
         elif payload.startswith(MAP_PREFIX):
             maps = self._proposer.pipeline.coverage_maps
-            inner, answers = receive_maps(maps, node, payload, is_owner=node == self.owner_node)
+            poles = self._ingest.declarations, self._sessions, self.outcomes.newest_frame
+            inner, answers = receive_maps(maps, *poles, node, payload, node == self.owner_node)
             self._effects = self._effects or Effects()
             self._effects.messages += answers
             if inner.startswith(SNAPSHOT_PREFIX):

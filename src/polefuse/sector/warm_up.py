@@ -20,11 +20,13 @@ from polefuse.results.row_stream import split_outcome
 from polefuse.results.tables import AbstainReason, ObjectTable
 from polefuse.sector.bundles import SectorBundles
 from polefuse.sector.collection import FrameCollection
+from polefuse.sector.coverage.declarations import find_faced_cells
 from polefuse.sector.frame_plan import FramePlan
 from polefuse.sector.outcomes import DecidedOutcomes
 from polefuse.sector.pipeline import SectorPipeline, run_steps
 from polefuse.sector.status import SectorCounters
 from polefuse.wire.body import EMPTY_BODY
+from polefuse.wire.field_of_view import Declaration, FieldOfView
 from polefuse.wire.grant import pack_grants, unpack_grants
 from polefuse.wire.hello import compute_bundle_tag
 from polefuse.wire.plan import allocate_plan
@@ -146,6 +148,7 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
         outcomes.list_intersections()
         render_results(outcome, frame)
         split_outcome(outcome, frame)
+    find_faced_cells(Declaration((FieldOfView(((0, 0), (1, 0), (0, 1))),)), 0, 0, 0)
     pipeline.coverage_maps.merge_snapshot(pipeline.coverage_maps.take_snapshot(0), is_newer=True)
 
 

@@ -1,7 +1,7 @@
 """A pole's declaration of what its sensors face, and the datagrams that carry it.
 
 A declaration is sent in fragments, each in place of a hello and no larger than one. A fragment is
-valid for one boot and names its revision, so a replay or a copy to another replica is harmless.
+authentic for one boot and names its revision, so a replay or a copy to another replica is harmless.
 """
 
 import hmac
@@ -18,9 +18,14 @@ from polefuse.wire.crypto import PoleKey
 
 Polygon = tuple[tuple[float, float], ...]  # pole-local metres
 
+MIN_VERTEX_COUNT: Final = 3
 MAX_VERTEX_COUNT: Final = 12
+MAX_POLYGON_COUNT: Final = 16  # of a pole
 MAX_COORDINATE_M: Final = 250
 REVISION_COUNT: Final = 2**16
+FIRST_REVISION: Final = 1  # unless a sensor has been removed before
+# A boot ID modulo this identifies a run of the agent, whose changes of key start further boots.
+RUN_ID_COUNT: Final = 2**24
 
 _FRAGMENT_TYPE: Final = 0x7F
 _HEADER: Final = struct.Struct(">B3sHB")  # type, pole, revision, index with _LAST_FLAG
@@ -30,6 +35,7 @@ _CONTENT_BYTES: Final = HELLO_WIRE_BYTES - IP_UDP_HEADER_BYTES - _HEADER.size - 
 # A vertex is two 12-bit coordinates. A polygon starts with a byte of its kinds and its length.
 _STEPS_PER_M, _COORDINATE_COUNT, _VERTEX_BYTES = 8, 2**12, 3
 _VEHICLE_FLAG, _PEDESTRIAN_FLAG, _LENGTH_MASK = 0x40, 0x80, 0x3F
+_MAX_DECLARATION_BYTES: Final = 1 + MAX_POLYGON_COUNT * (1 + MAX_VERTEX_COUNT * _VERTEX_BYTES)
 
 
 class FieldOfView(NamedTuple):
@@ -50,7 +56,7 @@ class Fragment(NamedTuple):
     """A part of an encoded Declaration."""
 
     pole: int
-    revision: int  # counts the declarations of one boot, modulo REVISION_COUNT
+    revision: int  # counts the declarations of one run, modulo REVISION_COUNT
     position: int
     is_last: bool
     content: bytes
@@ -93,13 +99,20 @@ def split_declaration(pole: int, revision: int, declaration: Declaration) -> lis
     ]
 
 
-def join_fragments(fragments: Iterable[Fragment]) -> Declaration:
-    """Invert split_declaration, up to its rounding and the grouping of polygons into fields."""
-    content, fields, offset = b"".join(item.content for item in fragments), [], 1
+def join_fragments(fragments: Iterable[Fragment]) -> Declaration | None:
+    """Invert split_declaration, up to its rounding and the grouping of polygons into fields.
+
+    Return None if a polygon is cut off, or the number of polygons or of their vertices is invalid.
+    """
+    content, offset = b"".join(item.content for item in fragments), 1
+    fields: list[FieldOfView] = []
     while offset < len(content):
         flags, start = content[offset], offset + 1
         offset = start + _VERTEX_BYTES * (flags & _LENGTH_MASK)
         starts = range(start, offset, _VERTEX_BYTES)
+        is_valid = MIN_VERTEX_COUNT <= len(starts) <= MAX_VERTEX_COUNT and offset <= len(content)
+        if not is_valid or len(fields) == MAX_POLYGON_COUNT:
+            return None
         polygon = tuple(_decode_vertex(content[index : index + _VERTEX_BYTES]) for index in starts)
         kinds = (polygon if flags & flag else () for flag in (_VEHICLE_FLAG, _PEDESTRIAN_FLAG))
         fields.append(FieldOfView(*kinds))
@@ -121,8 +134,10 @@ def parse_fragment(datagram: bytes) -> Fragment | None:
     if not 0 < len(content) <= _CONTENT_BYTES or datagram[0] != _FRAGMENT_TYPE:
         return None
     _, pole, revision, position = _HEADER.unpack_from(datagram)
-    is_last = position & _LAST_FLAG != 0
-    return Fragment(int.from_bytes(pole), revision, position & ~_LAST_FLAG, is_last, content)
+    is_last, position = position & _LAST_FLAG != 0, position & ~_LAST_FLAG
+    if position * _CONTENT_BYTES + len(content) > _MAX_DECLARATION_BYTES:
+        return None
+    return Fragment(int.from_bytes(pole), revision, position, is_last, content)
 
 
 def verify_fragment(key: PoleKey, boot_id: int, datagram: bytes, fragment: Fragment) -> bool:

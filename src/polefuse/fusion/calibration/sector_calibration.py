@@ -28,6 +28,7 @@ from polefuse.fusion.calibration.state import (
     MAX_MEMBERS,
     MONITOR_DTYPE,
     POINT_DTYPE,
+    POSE_COUNT,
     SCENE_DTYPE,
     SECTOR_DTYPE,
     SIGHTING_DTYPE,
@@ -101,6 +102,7 @@ class SectorCalibration:
         self._reference = create_reference(self._state)
         self._codec = SnapshotCodec(self._state, layout, members)
         self._faults, self._fault_revision = b"", 0
+        self._pose_errors, self._pose_revision = np.zeros(0), -1
         self.monitor = ProposalMonitor(self._state, self._reference, self._apply_groups)
         self._apply_groups(list(range(len(groups))))
 
@@ -158,6 +160,17 @@ class SectorCalibration:
     def find_doubtful_poles(self) -> NDArray[np.bool_]:
         """Return by pole row whether the pole is fused, although its objects may be misplaced."""
         return np.asarray(self._poles["is_doubtful"], np.bool_)
+
+    def get_pose_errors(self) -> NDArray[np.float64]:
+        """Return [pole, POSE_COUNT]: its prior and its knock. A change replaces the array."""
+        revision = self._state.sector["fault_revision"].item()
+        if revision != self._pose_revision:
+            priors = self._state.groups["priors"][self._pole_index][:, :POSE_COUNT]
+            self._pose_errors, self._pose_revision = (
+                priors + self._state.monitors["knock"],
+                revision,
+            )
+        return self._pose_errors
 
     def list_survey_statuses(self) -> NDArray[np.uint8]:
         """Return the SurveyStatus of each intersection."""

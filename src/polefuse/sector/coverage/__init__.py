@@ -22,8 +22,11 @@ restarts. They use the hello slots that need no hello, and at least every fourth
 no further budget. At the shortest hello period, a round takes 9 to 24 s per fragment, and at the
 longest 30 to 60 s.
 
-A new owner thus has its own copy. A declaration is valid for one boot of the pole, and until a
-fragment of a newer one arrives. Without one, a pole counts as undeclared.
+Replicas also exchange their fragments every 3 s, so a restarted one has them before it owns a
+frame. A declaration is valid for one run of the agent, and until a fragment of a newer one arrives.
+Without one, a pole counts as undeclared. It observes nothing while its declaration is incomplete or
+exceeds the limits, and for up to 2 minutes after the restart of an agent that had declared all its
+sensors. The polygons are placed at the accepted pose plus any knock.
 
 Maps
 ----
@@ -34,9 +37,14 @@ own poles that reported it. A pole counts if it sent the token, or named it in a
 the 0.8 s before and in the 0.8 s after. Excluded and doubtful poles do not count. A standing road
 user is added every 2 s.
 
+A pole is a witness of the cells in which it has reported a road user that travelled 4 m. Clutter
+and objects that never move can thus refute coverage, but not establish it. A pole stops being a
+witness when its agent restarts, a sensor is taken out of service, its declaration changes, or it is
+knocked (`sensor_fields.py`).
+
 A cell is covered if a working pole declares its centre, or if a working pole with an undeclared
-sensor has reported a road user near it. For such a pole, covering pedestrians implies covering
-vehicles, unless vehicles were missed there.
+sensor is a witness near it. For such a pole, covering pedestrians implies covering vehicles, unless
+vehicles were missed there.
 
 State:
 - All poles work. Near means: In the same block of 3 x 3 cells, which keeps the rectangles few. A
@@ -51,7 +59,8 @@ is impaired.
 An entry that names an impaired pole is never displaced. What only that pole would see goes
 unrecorded, so the others would otherwise soon appear to miss nothing.
 
-With a longer range, cells of 6 m for vehicles surround that grid. Such a cell needs two road users
-in it, or in adjacent cells that are not nearer to the centre, since a sensor's range may end there.
+With a longer range, cells of 6 m for vehicles surround that grid. Such a cell must be declared
+throughout. Otherwise it needs a witness, and two observations in it or in adjacent cells that are
+not nearer to the centre, since a sensor's range may end there.
 Cells outside the range and the approaches may fall on either side, which keeps the rectangles few.
 """

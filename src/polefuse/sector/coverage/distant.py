@@ -20,6 +20,7 @@ from polefuse.sector.coverage.grid import (
     MAP_SHAPE,
     NO_CELL,
     Cells,
+    Masks,
     PoleMasks,
     count_observations,
 )
@@ -81,19 +82,26 @@ def find_distant_cell(x_m: float, y_m: float) -> int:
 
 
 @internal_kernel
-def _is_observed(cells: Cells, row: int, column: int, is_faced: bool, poles: PoleMasks) -> bool:
-    """The cells beside this one count too, but none that is nearer: a sensor's range may end."""
+def _is_observed(
+    cells: Cells, witness_masks: Masks, row: int, column: int, is_faced: bool, poles: PoleMasks
+) -> bool:
+    """A cell needs its own witness. Those beside it add to the counts, unless they are nearer."""
+    has_witness = (
+        poles.undeclared & witness_masks[NEAR_CELL_COUNT + row * _SIDE_COUNT + column] != 0
+    )
     min_distance_m = math.hypot(_AXIS_M[row], _AXIS_M[column]) - _CELL_SIZE_M / 2
     total_count = working_count = undeclared_count = 0
     for near_row in range(max(row - 1, 0), min(row + 2, _SIDE_COUNT)):
         for near_column in range(max(column - 1, 0), min(column + 2, _SIDE_COUNT)):
-            history = cells[NEAR_CELL_COUNT + near_row * _SIDE_COUNT + near_column]
+            cell = NEAR_CELL_COUNT + near_row * _SIDE_COUNT + near_column
+            history, witness_mask = cells[cell], poles.undeclared & witness_masks[cell]
             if history and math.hypot(_AXIS_M[near_row], _AXIS_M[near_column]) >= min_distance_m:
                 total_count += count_observations(history, 0xFF)
                 working_count += count_observations(history, poles.working)
-                undeclared_count += count_observations(history, poles.undeclared)
+                undeclared_count += count_observations(history, witness_mask)
     is_refuted = total_count - working_count > _MAX_MISSED_SHARE * total_count
-    return (is_faced or undeclared_count >= _MIN_OBSERVATION_COUNT) and not is_refuted
+    is_learned = has_witness and undeclared_count >= _MIN_OBSERVATION_COUNT
+    return (is_faced or is_learned) and not is_refuted
 
 
 @internal_kernel
@@ -116,7 +124,12 @@ def _take_rectangle(states: NDArray[np.uint8], west: int, south: int) -> tuple[i
 
 @kernel
 def add_distant_area(
-    cells: Cells, distant_map: Any, poles: PoleMasks, rectangles: NDArray[np.int16], count: int
+    cells: Cells,
+    witness_masks: Masks,
+    distant_map: Any,
+    poles: PoleMasks,
+    rectangles: NDArray[np.int16],
+    count: int,
 ) -> int:
     """Append to the count rows of find_unobserved_area, and return the new count."""
     if not distant_map.is_extended or (count and rectangles[0, 0] == WHOLE_AREA_M[0]):
@@ -128,7 +141,7 @@ def add_distant_area(
                 states[row, column] = _EXCLUDED
             elif distant_map.is_published[row, column]:
                 is_faced = distant_map.faced_masks[row, column] & poles.working != 0
-                is_observed = _is_observed(cells, row, column, is_faced, poles)
+                is_observed = _is_observed(cells, witness_masks, row, column, is_faced, poles)
                 states[row, column] = _EXCLUDED if is_observed else _UNOBSERVED
     for south in range(_SIDE_COUNT):
         for column in range(_SIDE_COUNT):

@@ -3,6 +3,8 @@
 A cell is a 64-bit history of up to eight observations, the newest in the lowest byte. Each is the
 mask of the poles that reported that road user. Masks keep the correlation between poles, which a
 detection rate per pole would lose: two poles that each see the same half do not cover a cell.
+A cell also has a witness mask: the poles whose current sensors have reported a road user there
+that travelled, and so was no clutter.
 """
 
 from typing import Final, NamedTuple
@@ -41,6 +43,7 @@ _MIN_OWN_COUNT: Final = 2
 MAX_RECTANGLE_COUNT: Final = 512
 
 Cells = NDArray[np.uint64]
+Masks = NDArray[np.uint8]  # of poles, by cell
 
 
 class PoleMasks(NamedTuple):
@@ -95,7 +98,9 @@ def add_observation(history: np.uint64, pole_mask: np.uint64, impaired_mask: int
 
 
 @internal_kernel
-def _count_cells(cells: Cells, poles: PoleMasks, counts: NDArray[np.int16]) -> None:
+def _count_cells(
+    cells: Cells, witness_masks: Masks, poles: PoleMasks, counts: NDArray[np.int16]
+) -> None:
     """Set counts [3, row + 2, column + 2]: all observations, the missed and the undeclared ones."""
     for row in range(_SIDE_COUNT):
         for column in range(_SIDE_COUNT):
@@ -103,7 +108,8 @@ def _count_cells(cells: Cells, poles: PoleMasks, counts: NDArray[np.int16]) -> N
             count = count_observations(history, 0xFF)
             counts[0, row + 1, column + 1] = count
             counts[1, row + 1, column + 1] = count - count_observations(history, poles.working)
-            counts[2, row + 1, column + 1] = count_observations(history, poles.undeclared)
+            witness_mask = poles.undeclared & witness_masks[row, column]
+            counts[2, row + 1, column + 1] = count_observations(history, witness_mask)
 
 
 @internal_kernel
@@ -125,12 +131,16 @@ def _assess_cell(
 
 @kernel
 def _mark_cells_with_fault(
-    cells: Cells, faced_masks: NDArray[np.uint8], poles: PoleMasks, user_masks: NDArray[np.uint8]
+    cells: Cells,
+    witness_masks: Masks,
+    faced_masks: Masks,
+    poles: PoleMasks,
+    user_masks: NDArray[np.uint8],
 ) -> None:
     counts = np.zeros((2, 3, _SIDE_COUNT + 2, _SIDE_COUNT + 2), np.int16)
     vehicles, pedestrians = counts[VEHICLE_LAYER], counts[PEDESTRIAN_LAYER]
-    _count_cells(cells[VEHICLE_LAYER], poles, vehicles)
-    _count_cells(cells[PEDESTRIAN_LAYER], poles, pedestrians)
+    _count_cells(cells[VEHICLE_LAYER], witness_masks[VEHICLE_LAYER], poles, vehicles)
+    _count_cells(cells[PEDESTRIAN_LAYER], witness_masks[PEDESTRIAN_LAYER], poles, pedestrians)
     for row in range(_SIDE_COUNT):
         for column in range(_SIDE_COUNT):
             is_faced = faced_masks[VEHICLE_LAYER, row, column] & poles.working != 0
@@ -145,17 +155,17 @@ def _mark_cells_with_fault(
 
 
 @kernel
-def _find_visited_blocks(cells: Cells, pole_mask: int) -> NDArray[np.uint8]:
+def _find_visited_blocks(cells: Cells, witness_masks: Masks, pole_mask: int) -> NDArray[np.uint8]:
     """Return [block row, block column]: the users whom the poles of pole_mask are seen to detect.
 
     A road between two pavements has few pedestrians, so those of adjacent blocks count there.
     """
-    pole_bits = _EACH_BYTE * np.uint64(pole_mask)
     visited = np.zeros((2, _SIDE_BLOCK_COUNT + 2, _SIDE_BLOCK_COUNT + 2), np.bool_)
     for layer in range(2 if pole_mask else 0):
         for row in range(_SIDE_COUNT):
             blocks = visited[layer, 1 + row // _BLOCK_CELL_COUNT]
             for column in range(_SIDE_COUNT):
+                pole_bits = _EACH_BYTE * np.uint64(pole_mask & witness_masks[layer, row, column])
                 blocks[1 + column // _BLOCK_CELL_COUNT] |= cells[layer, row, column] & pole_bits > 0
     seen_masks = np.empty((_SIDE_BLOCK_COUNT, _SIDE_BLOCK_COUNT), np.uint8)
     for row in range(_SIDE_BLOCK_COUNT):
@@ -172,21 +182,31 @@ def _find_visited_blocks(cells: Cells, pole_mask: int) -> NDArray[np.uint8]:
 
 @kernel
 def _mark_cells_without_fault(
-    cells: Cells, faced_masks: NDArray[np.uint8], poles: PoleMasks, user_masks: NDArray[np.uint8]
+    cells: Cells,
+    witness_masks: Masks,
+    faced_masks: Masks,
+    poles: PoleMasks,
+    user_masks: NDArray[np.uint8],
 ) -> None:
     """Nothing that was recorded is missed now, so one observation vouches for its block."""
-    seen_masks = _find_visited_blocks(cells, poles.undeclared)
+    seen_masks = _find_visited_blocks(cells, witness_masks, poles.undeclared)
     for row in range(_SIDE_COUNT):
         for column in range(_SIDE_COUNT):
             seen_mask = seen_masks[row // _BLOCK_CELL_COUNT, column // _BLOCK_CELL_COUNT]
-            seen_mask |= (faced_masks[VEHICLE_LAYER, row, column] > 0) * VEHICLE_BIT
-            seen_mask |= (faced_masks[PEDESTRIAN_LAYER, row, column] > 0) * PEDESTRIAN_BIT
+            seen_mask |= (faced_masks[VEHICLE_LAYER, row, column] & poles.working > 0) * VEHICLE_BIT
+            seen_mask |= (
+                faced_masks[PEDESTRIAN_LAYER, row, column] & poles.working > 0
+            ) * PEDESTRIAN_BIT
             user_masks[row, column] = ALL_USERS_MASK - seen_mask
 
 
 @kernel
 def find_unobserved_area(
-    cells: Cells, faced_masks: NDArray[np.uint8], poles: PoleMasks, rectangles: NDArray[np.int16]
+    cells: Cells,
+    witness_masks: Masks,
+    faced_masks: Masks,
+    poles: PoleMasks,
+    rectangles: NDArray[np.int16],
 ) -> int:
     """Fill rectangles [MAX_RECTANGLE_COUNT, 5] with what no working pole is known to see.
 
@@ -196,9 +216,9 @@ def find_unobserved_area(
     """
     user_masks, count = np.empty((_SIDE_COUNT, _SIDE_COUNT), np.uint8), 0
     if poles.impaired:
-        _mark_cells_with_fault(cells, faced_masks, poles, user_masks)
+        _mark_cells_with_fault(cells, witness_masks, faced_masks, poles, user_masks)
     else:
-        _mark_cells_without_fault(cells, faced_masks, poles, user_masks)
+        _mark_cells_without_fault(cells, witness_masks, faced_masks, poles, user_masks)
     for south in range(_SIDE_COUNT):
         for west in range(_SIDE_COUNT):
             user_mask = user_masks[south, west]

@@ -3,8 +3,10 @@
 A slow camera, a lost upload or a small grant leaves frames without a report. A position is
 therefore added 0.8 s later, with the poles that reported the road user both before and after it.
 No pole is credited with a position that the road user reached after leaving its view.
+Those poles become witnesses of the cells once the road user has travelled, which clutter does not.
 """
 
+import math
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -21,6 +23,7 @@ from polefuse.sector.coverage.grid import (
     PEDESTRIAN_LAYER,
     VEHICLE_LAYER,
     Cells,
+    Masks,
     add_observation,
     find_cell,
     merge_masks,
@@ -37,6 +40,13 @@ _MAX_GAP_FRAMES: Final = 4  # A trail survives the frames that an overloaded wor
 _TRAIL_COUNT: Final = 509
 _PROBE_COUNT, _PROBE_STRIDE = 4, 127
 _NO_TRAIL: Final = -1
+# An object has travelled once it is reported this far from its first position, and has been
+# reported in motion in this many frames. A slot that passes from one false source to another has
+# only one of the two.
+_MIN_TRAVEL_M: Final = 4.0
+_MIN_MOVING_FRAMES: Final = 4
+_MIN_SPEED_M_S: Final = 0.3
+_PENDING_COUNT: Final = 4  # the newest observations before that, whose poles then become witnesses
 
 _TRAIL: Final = np.dtype(
     [
@@ -49,6 +59,12 @@ _TRAIL: Final = np.dtype(
         ("step_count", "i8"),
         ("added_cell", "i4"),
         ("cells", "i4", _HISTORY_LENGTH),  # by step_count, NO_CELL while the score was low
+        ("start_xy_m", "f4", 2),
+        ("moving_count", "i4"),
+        ("pending_count", "i4"),
+        ("pending_cells", "i4", _PENDING_COUNT),  # a ring buffer
+        ("pending_masks", "u1", _PENDING_COUNT),
+        ("has_travelled", "?"),
     ],
     align=True,
 )
@@ -107,13 +123,35 @@ def _add_delayed_position(trail: Record, cells: Cells, frame: int, impaired_mask
         pole_mask = merge_masks(trail["older_masks"]) & merge_masks(trail["newer_masks"])
         if pole_mask:
             cells[cell] = add_observation(cells[cell], pole_mask, impaired_mask)
+            index = trail["pending_count"] % _PENDING_COUNT
+            trail["pending_cells"][index], trail["pending_masks"][index] = cell, pole_mask
+            trail["pending_count"] += 1
             trail["added_cell"], trail["added_frame"] = cell, frame
+
+
+@internal_kernel
+def _check_travel(trail: Record, objects: ObjectTable, index: int) -> None:
+    """Update has_travelled from the object at index, which a pole has just reported."""
+    speed_m_s = math.hypot(objects.velocity_xy_m_s[index, 0], objects.velocity_xy_m_s[index, 1])
+    trail["moving_count"] += speed_m_s >= _MIN_SPEED_M_S
+    x_m = objects.position_xy_m[index, 0] - trail["start_xy_m"][0]
+    y_m = objects.position_xy_m[index, 1] - trail["start_xy_m"][1]
+    is_far = x_m**2 + y_m**2 >= _MIN_TRAVEL_M**2
+    trail["has_travelled"] = is_far and trail["moving_count"] >= _MIN_MOVING_FRAMES
+
+
+@internal_kernel
+def _add_witnesses(trail: Record, witness_masks: Masks) -> None:
+    for index in range(min(trail["pending_count"], _PENDING_COUNT)):
+        witness_masks[trail["pending_cells"][index]] |= trail["pending_masks"][index]
+    trail["pending_count"] = 0
 
 
 @internal_kernel
 def _advance_trails(
     records: Records,
     cells: Cells,
+    witness_masks: Masks,
     objects: ObjectTable,
     pole_masks: NDArray[np.uint8],
     row: int,
@@ -127,18 +165,24 @@ def _advance_trails(
         if trail_index == _NO_TRAIL:
             continue
         trail = records[trail_index]
+        x_m, y_m = objects.position_xy_m[index, 0], objects.position_xy_m[index, 1]
         if frame - trail["frame"] > _MAX_GAP_FRAMES:
             trail["object_id"], trail["newer_masks"], trail["older_masks"] = object_id, 0, 0
-            trail["added_cell"] = NO_CELL
+            trail["added_cell"], trail["has_travelled"] = NO_CELL, False
+            trail["start_xy_m"][0], trail["start_xy_m"][1] = x_m, y_m
+            trail["moving_count"] = trail["pending_count"] = 0
             for position in range(_HISTORY_LENGTH):
                 trail["cells"][position] = NO_CELL
         _add_delayed_position(trail, cells, frame, impaired_mask)
+        if pole_masks[index] and not trail["has_travelled"]:
+            _check_travel(trail, objects, index)
+        if trail["has_travelled"]:
+            _add_witnesses(trail, witness_masks)
         trail["newer_masks"] = trail["newer_masks"] << np.uint64(8) | np.uint64(pole_masks[index])
         oldest_mask = trail["newer_masks"] >> np.uint64(8 * _DELAY_FRAMES)
         trail["older_masks"] = trail["older_masks"] << np.uint64(8) | oldest_mask
         trail["frame"], trail["step_count"] = frame, trail["step_count"] + 1
         layer = PEDESTRIAN_LAYER if objects.class_indices[index] == PEDESTRIAN else VEHICLE_LAYER
-        x_m, y_m = objects.position_xy_m[index, 0], objects.position_xy_m[index, 1]
         cell = find_cell(layer, x_m, y_m)
         if len(cells) > NEAR_CELL_COUNT and cell == NO_CELL and layer == VEHICLE_LAYER:
             cell = find_distant_cell(x_m, y_m)
@@ -150,6 +194,7 @@ def _advance_trails(
 def observe_frame(
     trails: Trails,
     cells: Cells,
+    witness_masks: Masks,
     frame: int,
     objects: ObjectTable,
     tokens: tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64]],
@@ -158,10 +203,10 @@ def observe_frame(
     impaired_masks: NDArray[np.int64],
     is_trusted: NDArray[np.bool_],
 ) -> None:
-    """Learn from one frame. cells is [intersection, cell], and impaired_masks [intersection].
+    """Learn from one frame. cells and witness_masks are [intersection, cell].
 
     tokens holds the pole rows, token indices and slots of the batch. The positions that a pole
-    reports count only if is_trusted [pole].
+    reports count only if is_trusted [pole]. impaired_masks is [intersection].
     """
     pole_rows, token_indices, token_slots = tokens
     records, token_objects, has_object, rows, pole_bits = trails
@@ -188,4 +233,13 @@ def observe_frame(
             ]:
                 prefetch_rows(records[row + 1], object_id % _TRAIL_COUNT, 2)
         impaired_mask = impaired_masks[row]
-        _advance_trails(records[row], cells[row], objects, pole_masks, row, frame, impaired_mask)
+        _advance_trails(
+            records[row],
+            cells[row],
+            witness_masks[row],
+            objects,
+            pole_masks,
+            row,
+            frame,
+            impaired_mask,
+        )

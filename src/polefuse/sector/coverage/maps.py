@@ -15,30 +15,27 @@ from polefuse.planner.observations import FrameBatch
 from polefuse.planner.value import Records
 from polefuse.results.coverage import PROVISIONAL_BIT, ImpairmentReason
 from polefuse.results.tables import AreaTable, ImpairmentTable
-from polefuse.sector.coverage.declarations import find_faced_cells, find_faced_distant_cells
 from polefuse.sector.coverage.distant import (
     CELL_COUNTS,
     NEAR_CELL_COUNT,
     add_distant_area,
-    create_distant_maps,
 )
 from polefuse.sector.coverage.grid import (
     MAP_SHAPE,
     MAX_RECTANGLE_COUNT,
     Cells,
+    Masks,
     PoleMasks,
     count_observations,
     find_unobserved_area,
 )
 from polefuse.sector.coverage.impairments import NOT_IMPAIRED, Reasons
 from polefuse.sector.coverage.learning import create_trails, observe_frame
-from polefuse.wire.field_of_view import Declaration
+from polefuse.sector.coverage.sensor_fields import SensorFields
 
 # While the same poles work, an area follows its map at these periods. Without a fault it can only
 # shrink, so a delay is safe.
 _FAULT_REFRESH_FRAMES, _REFRESH_FRAMES = 10, 30
-# Each takes about 0.3 ms, and a new owner has those of all its poles to apply.
-_MAX_DECLARATIONS_PER_FRAME: Final = 8
 # A map is valid for poses that differ by less than this from those under which it was learned.
 _POSE_TOLERANCES: Final = (0.5, 0.25, 0.25, 0.01)  # pole ID, x_m, y_m, heading_rad
 _EXCLUDED, _DOUBTFUL = int(ImpairmentReason.EXCLUDED), int(ImpairmentReason.DOUBTFUL)
@@ -47,7 +44,6 @@ _AREA: Final = np.dtype(
     [
         ("frame", "i8"),
         ("working_mask", "i8"),
-        ("declared_mask", "i8"),  # the poles whose sensors have all declared their fields
         ("count", "i8"),
         ("rectangles", "i2", (MAX_RECTANGLE_COUNT, 5)),
     ]
@@ -60,6 +56,10 @@ class MapSnapshot(msgspec.Struct, frozen=True, array_like=True):
     intersection: int
     poses: list[list[float]]  # by mask bit: pole ID, x_m and y_m from the centre, heading_rad
     cells: bytes  # compressed
+    # By mask bit, and compressed by cell. See SensorFields.
+    keys: list[int]
+    pose_errors: list[tuple[float, float, float]]
+    witness_masks: bytes
 
 
 @kernel
@@ -80,22 +80,26 @@ def _merge_cells(cells: Cells, others: Cells, is_newer: bool) -> bool:
 @kernel
 def _build_tables(
     maps: Cells,
-    faced_masks: NDArray[np.uint8],
-    distant_maps: Records,
+    fields: tuple[Masks, Masks, Records, NDArray[np.int64], NDArray[np.bool_]],
     areas: Records,
     frame: int,
     poles: tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64], Reasons],
+    is_departed: NDArray[np.bool_],
     is_incomplete: NDArray[np.bool_],
     impaired_masks: NDArray[np.int64],
 ) -> tuple[ImpairmentTable, AreaTable]:
-    """Update impaired_masks and areas. poles holds IDs, intersection rows, bits and reasons."""
+    """Update impaired_masks and areas. poles holds IDs, intersection rows, bits and reasons.
+
+    fields holds arrays of SensorFields.
+    """
+    witness_masks, faced_masks, distant_maps, declared_masks, is_changed = fields
     pole_ids, rows, pole_bits, reasons = poles
     pole_offsets, offsets = np.zeros(len(maps) + 1, np.int64), np.zeros(len(maps) + 1, np.int64)
     listed_poles, working_masks = np.empty(len(rows), np.int64), np.zeros(len(maps), np.int64)
     impaired_masks[:] = 0
     for pole, row in enumerate(rows):
         masks = working_masks if reasons[pole] == NOT_IMPAIRED else impaired_masks
-        masks[row] |= pole_bits[pole]
+        masks[row] |= pole_bits[pole] * (not is_departed[pole])
     for row, area in enumerate(areas):
         pole_offsets[row + 1], offsets[row + 1] = pole_offsets[row], offsets[row]
         for pole in range(len(rows) if impaired_masks[row] else 0):
@@ -106,27 +110,28 @@ def _build_tables(
         if working_mask and not is_incomplete[row]:
             period = _FAULT_REFRESH_FRAMES if impaired_masks[row] else _REFRESH_FRAMES
             is_stale = (frame + row) // period != (area["frame"] + row) // period
-            if is_stale or area["working_mask"] != working_mask:
-                undeclared_mask = working_mask & ~area["declared_mask"]
+            if is_stale or is_changed[row] or area["working_mask"] != working_mask:
+                undeclared_mask = working_mask & ~declared_masks[row]
                 sets = PoleMasks(working_mask, undeclared_mask, impaired_masks[row])
                 cells, rectangles = maps[row, :NEAR_CELL_COUNT], area["rectangles"]
+                witnesses = witness_masks[row, :NEAR_CELL_COUNT].reshape(MAP_SHAPE)
                 count = find_unobserved_area(
-                    cells.reshape(MAP_SHAPE), faced_masks[row], sets, rectangles
+                    cells.reshape(MAP_SHAPE), witnesses, faced_masks[row], sets, rectangles
                 )
                 if len(distant_maps):
-                    count = add_distant_area(maps[row], distant_maps[row], sets, rectangles, count)
-                area["count"] = count
+                    count = add_distant_area(
+                        maps[row], witness_masks[row], distant_maps[row], sets, rectangles, count
+                    )
+                area["count"], is_changed[row] = count, False
                 area["frame"], area["working_mask"] = frame, working_mask
             offsets[row + 1] += area["count"]
-        has_gap = (offsets[row + 1] > offsets[row]) | (working_mask == 0)
-        is_incomplete[row] |= (impaired_masks[row] > 0) & has_gap
+        has_gap = impaired_masks[row] > 0 and offsets[row + 1] > offsets[row]
+        is_incomplete[row] |= has_gap or working_mask == 0
     table = AreaTable(
         offsets, np.empty((offsets[-1], 4), np.int16), np.empty(offsets[-1], np.uint8)
     )
     for row, area in enumerate(areas):
-        is_provisional = (
-            not impaired_masks[row] and working_masks[row] & ~area["declared_mask"] != 0
-        )
+        is_provisional = not impaired_masks[row] and working_masks[row] & ~declared_masks[row] != 0
         for index in range(offsets[row], offsets[row + 1]):
             rectangle = area["rectangles"][index - offsets[row]]
             table.user_masks[index] = rectangle[4] | is_provisional * PROVISIONAL_BIT
@@ -146,62 +151,50 @@ class CoverageMaps:
 
     def __init__(self, layout: SectorLayout) -> None:
         self._layout, rows = layout, layout.pole_intersection_rows
-        ranks = np.array([(rows[:pole] == row).sum() for pole, row in enumerate(rows)], np.int64)
-        self._pole_bits = 1 << ranks
-        offsets_xy_m = layout.pole_xy_m - layout.intersection_xy_m[rows]
-        self._poses = np.column_stack([layout.pole_ids, offsets_xy_m, layout.pole_heading_rad])
+        self.fields = SensorFields(layout)
         self._rows = {key: row for row, key in enumerate(layout.intersection_ids.tolist())}
-        cell_count = CELL_COUNTS[bool(layout.ranges)]
-        self._cells = np.zeros((layout.intersection_count, cell_count), np.uint64)
-        self._distant_maps = create_distant_maps(layout)
-        self._trails = create_trails(layout.intersection_count, rows, self._pole_bits)
-        self._faced_masks = np.zeros((layout.intersection_count, *MAP_SHAPE), np.uint8)
-        self._declarations: dict[int, Declaration] = {}  # by pole ID, as in _faced_masks
+        self._cells = np.zeros(self.fields.witness_masks.shape, np.uint64)
+        self._trails = create_trails(layout.intersection_count, rows, self.fields.pole_bits)
         self._areas = np.zeros(layout.intersection_count, _AREA)
         self._impaired_masks = np.zeros(layout.intersection_count, np.int64)
         self._row_cycle = itertools.cycle(range(layout.intersection_count))
         # By intersection ID. A standby keeps its layout until it proposes a frame of a newer one.
         self._other_snapshots: dict[int, MapSnapshot] = {}
 
-    def set_declarations(self, declarations: dict[int, Declaration]) -> None:
-        """Use declarations, which are by pole ID, from the next frame on."""
-        if declarations == self._declarations:
-            return
-        change_count = 0
-        for pole, pole_id in enumerate(self._layout.pole_ids.tolist()):
-            if (declaration := declarations.get(pole_id)) == self._declarations.get(pole_id):
-                continue
-            if (change_count := change_count + 1) > _MAX_DECLARATIONS_PER_FRAME:
-                return
-            self._apply_declaration(pole, declaration or Declaration())
-            self._declarations.pop(pole_id, None)
-            self._declarations |= {pole_id: declaration} if declaration else {}
-        self._declarations = dict(declarations)
-
     def build_tables(
-        self, frame: int, reasons: Reasons, is_incomplete: NDArray[np.bool_]
+        self,
+        frame: int,
+        reasons: Reasons,
+        is_departed: NDArray[np.bool_],
+        is_incomplete: NDArray[np.bool_],
     ) -> tuple[ImpairmentTable, AreaTable]:
         """Return the impaired poles and unobserved areas, and set is_incomplete for those poles.
 
-        A pole leaves it unset if the others cover everything.
+        A pole leaves it unset if the others cover everything. One that is_departed covers nothing.
         An intersection that is_incomplete already has no rectangles: objects may lack anywhere.
         """
-        layout = self._layout
-        poles = layout.pole_ids, layout.pole_intersection_rows, self._pole_bits, reasons
+        layout, fields = self._layout, self.fields
+        poles = layout.pole_ids, layout.pole_intersection_rows, fields.pole_bits, reasons
         return _build_tables(
             self._cells,
-            self._faced_masks,
-            self._distant_maps,
+            (
+                fields.witness_masks,
+                fields.faced_masks,
+                fields.distant_maps,
+                fields.declared_masks,
+                fields.is_changed,
+            ),
             self._areas,
             frame,
             poles,
+            is_departed,
             is_incomplete,
             self._impaired_masks,
         )
 
     def list_working_arrays(self) -> list[NDArray[Any]]:
         """Return the large arrays that the first frames write."""
-        return [self._cells, self._trails.records]
+        return [self._cells, self.fields.witness_masks, self._trails.records]
 
     def observe_frame(
         self,
@@ -215,6 +208,7 @@ class CoverageMaps:
         observe_frame(
             self._trails,
             self._cells,
+            self.fields.witness_masks,
             batch.frame,
             fused.objects,
             (batch.pole_rows, batch.token_indices, fused.token_slots),
@@ -226,8 +220,15 @@ class CoverageMaps:
 
     def take_snapshot(self, row: int) -> MapSnapshot:
         """Return the map of the intersection at row."""
-        key, cells = self._layout.intersection_ids[row], zlib.compress(self._cells[row].data, 1)
-        return MapSnapshot(int(key), self._get_poses(row).tolist(), cells)
+        fields, is_member = self.fields, self._layout.pole_intersection_rows == row
+        return MapSnapshot(
+            int(self._layout.intersection_ids[row]),
+            self._get_poses(row).tolist(),
+            zlib.compress(self._cells[row].data, 1),
+            fields.keys[is_member].tolist(),
+            fields.pose_errors[is_member].tolist(),
+            zlib.compress(fields.witness_masks[row].data, 1),
+        )
 
     def take_next_snapshots(self, max_count: int) -> list[MapSnapshot]:
         """Return up to max_count maps, each call continuing after those of the previous one."""
@@ -246,7 +247,10 @@ class CoverageMaps:
         cells = np.frombuffer(bytearray(zlib.decompress(snapshot.cells)), np.uint64)
         if len(cells) not in CELL_COUNTS:
             raise ValueError(f"the map has {len(cells)} cells, expected one of {CELL_COUNTS}")
-        has_more = _merge_cells(self._cells[row], cells, is_newer)
+        witness_masks = np.frombuffer(zlib.decompress(snapshot.witness_masks), np.uint8)
+        keys, pose_errors = np.array(snapshot.keys), np.array(snapshot.pose_errors)
+        has_more = self.fields.merge_witnesses(row, witness_masks, keys, pose_errors, is_newer)
+        has_more |= _merge_cells(self._cells[row], cells, is_newer)
         return row if has_more else None
 
     def adopt_maps(self, predecessor: "CoverageMaps") -> None:
@@ -255,28 +259,22 @@ class CoverageMaps:
             row = self._rows.get(key)
             if row is not None and self._has_poses(row, predecessor._get_poses(old_row)):
                 _merge_cells(self._cells[row], predecessor._cells[old_row], True)
+                old, poles = (
+                    predecessor.fields,
+                    predecessor._layout.pole_intersection_rows == old_row,
+                )
+                basis = old.keys[poles], old.pose_errors[poles]
+                self.fields.merge_witnesses(row, old.witness_masks[old_row], *basis, is_newer=True)
         for snapshot in predecessor._other_snapshots.values():
             if self._find_row(snapshot) is not None:
                 self.merge_snapshot(snapshot, is_newer=True)
-
-    def _apply_declaration(self, pole: int, declaration: Declaration) -> None:
-        row, bit = self._layout.pole_intersection_rows[pole], np.uint8(self._pole_bits[pole])
-        is_faced = find_faced_cells(declaration, *self._poses[pole, 1:])
-        self._faced_masks[row] = self._faced_masks[row] & ~bit | is_faced * bit
-        if len(self._distant_maps) and self._distant_maps[row]["is_extended"]:
-            masks = self._distant_maps["faced_masks"][row]
-            is_faced = find_faced_distant_cells(declaration, *self._poses[pole, 1:])
-            masks[:] = masks & ~bit | is_faced * bit
-        area = self._areas[row]
-        area["declared_mask"] = area["declared_mask"] & ~bit | declaration.is_complete * bit
-        area["working_mask"] = 0  # forces a refresh
 
     def _find_row(self, snapshot: MapSnapshot) -> int | None:
         row = self._rows.get(snapshot.intersection)
         return row if row is not None and self._has_poses(row, np.array(snapshot.poses)) else None
 
     def _get_poses(self, row: int) -> NDArray[np.float64]:
-        return np.asarray(self._poses[self._layout.pole_intersection_rows == row])
+        return np.asarray(self.fields.poses[self._layout.pole_intersection_rows == row])
 
     def _has_poses(self, row: int, poses: NDArray[np.float64]) -> bool:
         own_poses = self._get_poses(row)

@@ -1,0 +1,11 @@
+# A removed sensor's ground stayed observed
+
+**Found** by a tester model. `perception/removed-sensor-stays-observed`: after a camera was removed and its agent restarted, 1,747 of 1,747 car positions were absent from results that claimed to observe them. Now 0.
+
+**Cause.** A map named poles, and nothing ever withdrew an entry while all poles worked.
+
+**Fix.** A pole's witness bits are cleared with each run of its agent and each revision of its declaration. `NoView.UNUSED` for a sensor that has had an image starts a revision. See [the design](coverage-basis.md).
+
+**Tests.** `test_restart_without_a_sensor`, `test_sensor_that_is_taken_out_of_service` and `test_change_of_key_keeps` in `tests/sector/test_coverage_basis.py`.
+
+**Cost.** After any restart of an agent with an undeclared sensor, the ground that only it covers is provisional until traffic returns. A sensor that is narrowed or masked without a restart is still not noticed.
