@@ -4,6 +4,8 @@ sector-paths.tar.xz has one that commit 01a55688 wrote of PERIOD, and that versi
 """
 
 import csv
+import json
+import shutil
 from pathlib import Path
 
 import duckdb
@@ -43,3 +45,23 @@ def test_writer_continues_with_the_same_partitions(archive, tmp_path):
     tables = f"'{archive.location}/conflicts/*/*/*.parquet'"
     rows = duckdb.sql(f"SELECT date::VARCHAR, sector, count(*) FROM {tables} GROUP BY ALL")
     assert sorted(rows.fetchall()) == [("2024-10-03", 0, 1), ("2024-10-04", 0, 2)]
+
+
+def test_periods_that_version_0_4_0_has_partly_repeated_count_once(archive, tmp_path):
+    queries = [["counts"], ["conflicts"], ["conflicts", "--rank=rate", "--from=2024-10-03"]]
+    expected = [archive.run_query(*query) for query in queries]
+    repeated = Archive(str(tmp_path / "repeated"))
+    repeated.write_period(build_busy_scene(PERIOD.start, 5).list_outcomes, PERIOD[600:1200])
+    (tmp_path / "repeated/archive.json").unlink()
+    shutil.copytree(repeated.location, archive.location, dirs_exist_ok=True)
+    assert [archive.run_query(*query) for query in queries] == expected
+
+
+def test_format_1_with_shard_paths_is_continued(tmp_path):
+    scene, archive = build_busy_scene(PERIOD.start, 5), Archive(str(tmp_path / "a"))
+    archive.write_period(scene.list_outcomes, PERIOD[:600])
+    path = tmp_path / "a/archive.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 1}))
+    archive.write_period(scene.list_outcomes, PERIOD)
+    assert len(archive.run_query("conflicts")) == 2
+    assert not list(tmp_path.rglob("sector*"))

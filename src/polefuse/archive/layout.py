@@ -15,7 +15,9 @@ from polefuse.archive.store import DamagedFileError, MissingFileError, Store
 from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.errors import InputError
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
+# Format 1 is the same, or else has "sector" in its paths, and lacks episodes, legs and headings.
+_READABLE_VERSIONS: Final = (1, FORMAT_VERSION)
 MANIFEST_PATH: Final = "archive.json"
 SUPERSEDED_DIRECTORY: Final = "superseded"
 FRAME_MS: Final = FRAME_PERIOD_NS // MILLISECOND_NS
@@ -222,17 +224,18 @@ def read_manifest(store: Store) -> Manifest:
         raise DamagedFileError(
             f"{store.describe_path(MANIFEST_PATH)} is damaged: {error}"
         ) from None
-    if manifest.format_version != FORMAT_VERSION:
+    if manifest.format_version not in _READABLE_VERSIONS:
         raise ForeignArchiveError(
             f"{store.location} has archive format {manifest.format_version}, but this version of "
             f"polefuse uses format {FORMAT_VERSION}"
         )
-    first_dates = (f"coverage/{format_date(item)}" for item in list_dates(store)[:1])
-    store.has_sector_paths = any(
-        name.startswith("sector")
-        for directory in ("intersections", "minutes/coverage", *first_dates)
-        for name in store.list_stored_names(directory)
-    )
+    if manifest.format_version == 1:
+        first_dates = (f"coverage/{format_date(item)}" for item in list_dates(store)[:1])
+        store.has_sector_paths = any(
+            name.startswith("sector")
+            for directory in ("intersections", "minutes/coverage", *first_dates)
+            for name in store.list_stored_names(directory)
+        )
     return manifest
 
 

@@ -86,6 +86,10 @@ class Store:
         paths = self._list_spellings(path)
         return next(filter(self._is_file, paths), paths[0]) if len(paths) > 1 else path
 
+    def has_shard_path(self, path: str) -> bool:
+        """Return whether the file of path is stored, or would be, with "shard" in its path."""
+        return self._resolve_path(path) == path
+
     def describe_path(self, path: str) -> str:
         """Return path as the user knows it."""
         return f"{self.location.rstrip('/')}/{path}"

@@ -115,12 +115,19 @@ def read_unit_table(
 ) -> Any:
     """Return columns, by default all, of table name. Those in encoded are dictionary arrays."""
     columns = columns or SCHEMAS[name].names
+    path, has_episodes = unit.get_path(name), name in ("episodes", "episode_totals")
+    # Version 0.4.0 has written units again beside those with sector paths, perhaps only in part.
+    is_duplicate = (
+        has_episodes
+        and store.has_shard_path(path)
+        and not store.has_shard_path(unit.get_path("coverage"))
+    )
     try:
-        return store.read_table(unit.get_path(name), columns, encoded)
+        if not is_duplicate:
+            return store.read_table(path, columns, encoded)
     except DamagedFileError as error:
-        is_missing = isinstance(error, MissingFileError)
-        names = ("episodes", "episode_totals") if is_missing else ("passages",)
-        if not store.has_sector_paths or name not in names:
+        is_old = has_episodes if isinstance(error, MissingFileError) else name == "passages"
+        if not (store.has_sector_paths and is_old):
             raise
     schema = build_schema(name, columns, encoded)
     return _derive_table(store, unit, name).select(columns).cast(schema)
