@@ -142,3 +142,20 @@ def test_wrong_certificate_delivers_nothing(directory, tmp_path, certificate):
             return client.sent_bytes, messages
 
     assert uvloop.run(connect_repeatedly()) == (8, [])
+
+
+def test_node_that_listens_on_a_secondary_address_exchanges_datagrams(directory):
+    async def wait_for_channels():
+        async with open_links(directory, client_host="127.0.0.2") as (client, server, _):
+
+            def are_confirmed():
+                send_message(client, SERVER, b"probe")
+                send_message(server, CLIENT, b"probe")
+                channels = [
+                    item for end in (client, server) for item in end._endpoint.channels.values()
+                ]
+                return [item.is_confirmed for item in channels] == [True, True]
+
+            await wait_until(are_confirmed)
+
+    uvloop.run(wait_for_channels())

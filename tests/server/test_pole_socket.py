@@ -76,3 +76,20 @@ def test_sending_reads_no_freed_memory(sockets):
         set_option(M_PERTURB, 0)
     assert server.send_error_count == 0
     assert [pole.recv(100) for _ in sent] == sent
+
+
+@pytest.mark.parametrize("listen_host", ["0.0.0.0", "::"])
+def test_reply_leaves_from_the_address_to_which_the_pole_has_sent(listen_host):
+    with contextlib.ExitStack() as stack:
+        server = stack.enter_context(contextlib.closing(PoleSocket(listen_host, 0)))
+        pole = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        pole.settimeout(30)
+        hosts = ["127.0.0.2", "127.0.0.1", "127.0.0.3", "127.0.0.2"]
+        time.sleep(0.1)  # the kernel enables timestamps asynchronously
+        for host in hosts:
+            pole.sendto(host.encode(), (host, server.port))
+        received = receive_datagrams(server, len(hosts))
+        assert len({address for _, address, _ in received}) == 3
+        server.send_batch(b"".join(pack_entry(*item) for item in received))
+        replies = [pole.recvfrom(100) for _ in hosts]
+        assert replies == [(host.encode(), (host, server.port)) for host in hosts]

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from polefuse.jit import inline_kernel, kernel
 from polefuse.wire.body import copy_bytes
 
-# Opaque to the replica. On a real socket, it is a struct sockaddr_in or sockaddr_in6.
+# Opaque to the replica. On a real socket, it is a struct sockaddr and the local address's index.
 Address = bytes
 ADDRESS_BYTES: Final = 32
 WORD_BYTES: Final = 8

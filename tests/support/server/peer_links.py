@@ -30,7 +30,9 @@ async def wait_until(is_satisfied):
 
 
 @contextlib.asynccontextmanager
-async def open_links(directory, client_tls=None, environment=None, host="127.0.0.1"):
+async def open_links(
+    directory, client_tls=None, environment=None, host="127.0.0.1", client_host="127.0.0.1"
+):
     """Yield node 0's links, node 1's links and the messages that either has received."""
     messages = []
 
@@ -47,7 +49,7 @@ async def open_links(directory, client_tls=None, environment=None, host="127.0.0
     client, server = create_links(CLIENT, client_tls), create_links(SERVER)
     listener = socket.create_server(("127.0.0.1", 0))
     with contextlib.ExitStack() as stack:
-        for links, item in ((client, socket.create_server(("127.0.0.1", 0))), (server, listener)):
+        for links, item in ((client, socket.create_server((client_host, 0))), (server, listener)):
             stack.callback((await links.start_server(item)).close)
             stack.callback(links.peer_socket.close)
         node = replace(SITE.nodes[1], host=host, port=listener.getsockname()[1] - 1)

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from polefuse.native.calls import declare_function
 from polefuse.sector.datagram_batch import ADDRESS_BYTES
+from polefuse.server.network.local_addresses import CONTROL_WORDS
 from polefuse.server.network.sockets import bind_socket
 
 # Holds several frames of a 20 Mbit/s sector. Linux caps the request at net.core.rmem_max.
@@ -34,16 +35,18 @@ MESSAGE_HEADER: Final = np.dtype(
     ],
     align=True,
 )
-# A datagram's source address, then a control message whose data is a struct timespec.
+# A datagram's source address, a control message with a struct timespec, and an optional second one.
 _METADATA: Final = np.dtype(
     [
         ("address", np.uint8, ADDRESS_BYTES),
         ("control_header", np.uint8, socket.CMSG_LEN(0)),
         ("seconds", np.int64),
         ("nanoseconds", np.int64),
+        ("local_address", np.uint32, CONTROL_WORDS),
     ]
 )
 CONTROL_BYTES: Final = _METADATA.itemsize - ADDRESS_BYTES
+TIMESTAMP_CONTROL_BYTES: Final = CONTROL_BYTES - 4 * CONTROL_WORDS
 
 
 def bind_datagram_socket(host: str, port: int) -> tuple[socket.socket, int]:

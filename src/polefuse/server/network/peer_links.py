@@ -241,6 +241,7 @@ class PeerLinks:
         self._connectors: dict[tuple[Node, int, bool], asyncio.Task[None]] = {}
         self._peer_connected = asyncio.Event()
         self._interval_count = 0
+        self._listen_host = ""
 
     @property
     def loss_count(self) -> int:
@@ -254,7 +255,7 @@ class PeerLinks:
         pass_history: Callable[[socket.socket], None] = lambda _: None,
     ) -> asyncio.AbstractServer:
         """Accept the connections of nodes with lower IDs on listener. Call it before any await."""
-        host = listener.getsockname()[0]
+        host = self._listen_host = listener.getsockname()[0]
         try:
             self.peer_socket = PeerSocket(host, datagram_port, self._receive_buffers)
         except InputError as error:
@@ -404,12 +405,16 @@ class PeerLinks:
     ) -> tuple[asyncio.Transport, _Connection]:
         """Try each address of node in turn, and raise the error of the last."""
         for address in await resolve_host(node.host):
+            # The peer sends its datagrams to the connection's source, so that must be listened on.
+            host = self._listen_host
+            is_bound = host not in ("", "::", "0.0.0.0") and (":" in host) == (":" in address)
             try:
                 async with asyncio.timeout(_CONNECT_TIMEOUT_S):
                     return await asyncio.get_running_loop().create_connection(
                         lambda: _Connection(self, _LinkKey(node.id, worker, is_bulk)),
                         address,
                         node.get_peer_port(worker),
+                        local_addr=(host, 0) if is_bound else None,
                         ssl=self._tls.peer_client,
                         server_hostname=format_peer_name(node.id),
                     )

@@ -20,10 +20,16 @@ from polefuse.sector.datagram_batch import (
     compute_entry_bytes,
     write_entry,
 )
+from polefuse.server.network.local_addresses import (
+    CONTROL_LENGTH_WORD,
+    create_local_addresses,
+    find_local_address,
+)
 from polefuse.server.network.message_vector import (
     CONTROL_BYTES,
     MESSAGE_HEADER,
     SPAN,
+    TIMESTAMP_CONTROL_BYTES,
     MessageVector,
     bind_datagram_socket,
     call_recvmmsg,
@@ -33,6 +39,8 @@ _DATAGRAMS_PER_CALL: Final = 256
 # Bounds the time that one poll can take under a flood.
 _MAX_CALLS_PER_POLL: Final = 4
 _SO_TIMESTAMPNS: Final = 35
+# The last byte of an address, which no struct sockaddr uses, is a row of the local addresses.
+_LOCAL_ROW_BYTE: Final = ADDRESS_BYTES - 1
 
 _call_sendmmsg: Final = declare_function("sendmmsg", ctypes.CDLL(None).sendmmsg, 4)
 # All sockets of a process share these, so that they stay in the processor's cache.
@@ -45,6 +53,7 @@ _BUFFERS: Final = _MESSAGES.headers, _MESSAGES.metadata, _MESSAGES.slots, _BATCH
 @kernel
 def _receive_entries(
     descriptor: int,
+    local_addresses: NDArray[np.uint32],
     headers: NDArray[np.void],
     metadata: NDArray[np.void],
     payloads: NDArray[np.uint8],
@@ -64,6 +73,9 @@ def _receive_entries(
             arrival_ns = now_ns
         # The kernel has replaced these capacities by this datagram's lengths.
         item["address"][headers[index]["name_length"] :] = 0
+        if headers[index]["control_length"] > TIMESTAMP_CONTROL_BYTES:
+            row = find_local_address(local_addresses, item["local_address"][:])
+            item["address"][_LOCAL_ROW_BYTE] = row
         headers[index]["name_length"], headers[index]["control_length"] = (
             ADDRESS_BYTES,
             CONTROL_BYTES,
@@ -74,7 +86,11 @@ def _receive_entries(
 
 @kernel
 def _send_messages(
-    descriptor: int, batch: bytes, headers: NDArray[np.void], iovecs: NDArray[np.void]
+    descriptor: int,
+    local_addresses: NDArray[np.uint32],
+    batch: bytes,
+    headers: NDArray[np.void],
+    iovecs: NDArray[np.void],
 ) -> int:
     words = np.frombuffer(batch, np.int64)
     base, count, position = np.int64(words.ctypes.data), 0, 0
@@ -84,7 +100,9 @@ def _send_messages(
         iovecs[count]["length"] = length
         header["name"], header["name_length"] = base + position + ADDRESS_OFFSET, ADDRESS_BYTES
         header["iovecs"], header["iovecs_length"] = iovecs[count:].ctypes.data, 1
-        header["control"] = header["control_length"] = header["flags"] = 0
+        control = local_addresses[batch[position + ADDRESS_OFFSET + _LOCAL_ROW_BYTE]]
+        header["control"], header["flags"] = control.ctypes.data, 0
+        header["control_length"] = control[CONTROL_LENGTH_WORD]
         count, position = count + 1, position + compute_entry_bytes(length)
     index = failure_count = 0
     while index < count:
@@ -95,12 +113,14 @@ def _send_messages(
 
 
 @kernel
-def _send_entries(descriptor: int, batch: bytes) -> int:
+def _send_entries(descriptor: int, local_addresses: NDArray[np.uint32], batch: bytes) -> int:
     """Send every entry of batch, and return the number of failures."""
     count = len(batch) // ENTRY_HEADER_BYTES
     # Numba frees a local array after its last use, even if a pointer to it remains. An argument
     # lives until the call returns.
-    return _send_messages(descriptor, batch, np.empty(count, MESSAGE_HEADER), np.empty(count, SPAN))
+    return _send_messages(
+        descriptor, local_addresses, batch, np.empty(count, MESSAGE_HEADER), np.empty(count, SPAN)
+    )
 
 
 class PoleSocket:
@@ -114,6 +134,7 @@ class PoleSocket:
         self.port: int = self._socket.getsockname()[1]
         self.send_error_count = 0
         self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+        self._local_addresses = create_local_addresses(self._socket)
         self._drained_ns = time.monotonic_ns()
 
     def receive_batch(self) -> bytes:
@@ -121,7 +142,9 @@ class PoleSocket:
         batch, now_ns = b"", time.monotonic_ns()
         times_ns = self._drained_ns, now_ns, time.time_ns() - now_ns
         for _ in range(_MAX_CALLS_PER_POLL):
-            size, is_empty = _receive_entries(self._socket.fileno(), *_BUFFERS, *times_ns)
+            size, is_empty = _receive_entries(
+                self._socket.fileno(), self._local_addresses, *_BUFFERS, *times_ns
+            )
             batch += _BATCH_VIEW[:size]
             if is_empty:
                 self._drained_ns = now_ns
@@ -130,7 +153,7 @@ class PoleSocket:
 
     def send_batch(self, batch: bytes) -> None:
         """Send each datagram to an address from receive_batch; a failure counts as a loss."""
-        self.send_error_count += _send_entries(self._socket.fileno(), batch)
+        self.send_error_count += _send_entries(self._socket.fileno(), self._local_addresses, batch)
 
     def close(self) -> None:
         """Release the port."""
@@ -139,5 +162,6 @@ class PoleSocket:
 
 def compile_socket_kernels() -> None:
     """Compile the kernels, or load them from the cache."""
-    _receive_entries(-1, *_BUFFERS, 0, 0, 0)
-    _send_entries(-1, b"")
+    local_addresses = np.zeros((1, 1), np.uint32)
+    _receive_entries(-1, local_addresses, *_BUFFERS, 0, 0, 0)
+    _send_entries(-1, local_addresses, b"")
