@@ -18,9 +18,10 @@ from polefuse.adapters.snmp import (
     encode_message,
     parse_message,
 )
-from polefuse.client import RequestError
+from polefuse.client import RequestError, Unavailable
 from tests.support.adapters.fixtures import build_client, build_result
 from tests.support.process_cluster import find_free_port
+from tests.support.server.peer_links import wait_until
 
 TOKEN = "listener-token"
 HEADERS = {"Authorization": f"Bearer {TOKEN}"}
@@ -131,7 +132,7 @@ def test_two_files_of_one_controller_have_their_own_metrics_and_leases():
 
 
 @pytest.mark.parametrize(
-    ("path", "token"), [("/metrics", None), ("/metrics", TOKEN), ("/v2/controllers", TOKEN)]
+    ("path", "token"), [("/metrics", None), ("/metrics", TOKEN), ("/v3/controllers", TOKEN)]
 )
 @pytest.mark.parametrize("authorization", ["", "Bearer", "Bearer other", f"Basic {TOKEN}"])
 def test_adapter_metrics_need_a_token(path, token, authorization, monkeypatch):
@@ -165,10 +166,10 @@ def test_adapter_without_a_token_names_no_controller():
         server = test_utils.TestServer(_build_application([actuator]))
         async with test_utils.TestClient(server) as client:
             for method in ("GET", "POST"):
-                response = await client.request(method, "/v2/controllers", json=[])
+                response = await client.request(method, "/v3/controllers", json=[])
                 assert "cabinet" not in await response.text()
-            keys = [(0, "other", "vehicle-1"), *settings.keys]
-            assert await (await client.post("/v2/controllers", json=keys)).text() == "[0,0.25]"
+            keys = [(key, 0) for key in [(0, "other", "vehicle-1"), *settings.keys]]
+            assert await (await client.post("/v3/controllers", json=keys)).text() == "[0,0.25]"
 
     asyncio.run(query_leases())
 
@@ -182,3 +183,41 @@ def test_shards_divide_the_controllers_evenly_and_keep_an_intersection_together(
     assert select_shard(controllers[:100], 3, 20) == [
         item for item in shards[3] if item in controllers[:100]
     ]
+
+
+@pytest.mark.parametrize("can_standby_write", [True, False])
+def test_primary_without_results_leaves_the_controller_to_a_standby_that_reaches_it(
+    can_standby_write,
+):
+    async def generate_outage(intersection):
+        while True:
+            yield Unavailable(0.0, "no node answers")
+            await asyncio.sleep(0.1)
+
+    async def wait_for_writer():
+        [mock], port = await start_mock_controllers(1), find_free_port()
+        receive_datagram, standby_writes = mock.datagram_received, []
+
+        def filter_datagram(data, address):
+            standby_writes.extend([data] * (b"standby" in data))
+            if can_standby_write or b"standby" not in data:
+                receive_datagram(data, address)
+
+        def start_adapter(community, subscribe, **options):
+            controllers = [ControllerSettings(0, HOST, community, ZONES, mock.port)]
+            return asyncio.create_task(
+                drive_controllers(build_client(subscribe), controllers, **options)
+            )
+
+        mock.datagram_received = filter_datagram
+        tasks = [
+            start_adapter("primary", generate_outage, listen_address=(HOST, port)),
+            start_adapter("standby", generate_empty_road, primary_url=f"http://{HOST}:{port}"),
+        ]
+        expected = b"standby" if can_standby_write else b"primary"
+        await wait_until(lambda: len(standby_writes) > 3)
+        mock.writes.clear()
+        await wait_until(lambda: [expected in data for _, data in mock.writes[-6:]] == [True] * 6)
+        assert not any(task.done() for task in tasks)
+
+    asyncio.run(wait_for_writer())

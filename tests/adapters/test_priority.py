@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from polefuse.adapters.controller_file import PrioritySettings
 from polefuse.adapters.signal_log.records import Event
+from polefuse.results.schema import UnobservedArea
 from polefuse.simulation.signals.timing import Interval
 from tests.support.adapters.virtual_signal import (
     START_S,
@@ -261,3 +262,20 @@ def test_log_has_one_check_in_and_one_check_out_across_a_handover(fault, start_s
     signal.run_until(32)
     codes = [item.code for item in signal.records if isinstance(item, Event) and item.code > 100]
     assert codes == [112, 115]
+
+
+def test_bus_that_brakes_across_the_line_does_not_ask_again():
+    def list_objects(time_s):
+        if time_s < 20.3:
+            return BUS(time_s)
+        return [build_road_user("bus", -17 + 3 * (time_s - 20.3), 3)]
+
+    assert len(run_signal(list_objects, 25).list_message_times("request")) == 1
+
+
+def test_request_ends_while_its_bus_is_only_predicted():
+    signal = run_signal(BUS, 8)
+    assert signal.list_open_strategies() == [4]
+    signal.result_fields = {"unobserved_area_m": UnobservedArea([(0, -200, 7, -10)], [])}
+    signal.run_until(9.5)
+    assert signal.list_open_strategies() == []

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from unittest import mock
 
 import pytest
 from aiohttp import test_utils, web
@@ -101,3 +102,77 @@ def test_feeds_are_read_with_their_header_and_errors_do_not_show_the_key(tmp_pat
     adherence = ScheduleAdherence()
     asyncio.run(read_feeds())
     assert "feed 2 is unreadable: expected a GTFS" in caplog.text and "secret" not in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("fields", "has_times", "expected_s"),
+    [({"stop_id": "b"}, False, 120), ({}, True, 120), ({}, False, 0)],
+)
+def test_position_without_a_sequence_gets_no_passed_stop_s_delay(fields, has_times, expected_s):
+    stops = [
+        build_stop(index, delay=delay, time=has_times * (START_S + offset_s))
+        | {"stop_id": "abc"[index]}
+        for index, (delay, offset_s) in enumerate([(300, -900), (120, 40), (0, 900)])
+    ]
+    add_position(feed := build_feed(START_S), "a", 0, -150, **fields)
+    add_trip_update(feed, "a", stop_time_update=stops)
+    assert find_lateness_s(feed) == expected_s
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        {"trip": {"trip_id": "a", "start_time": "07:45:00"}},
+        {"trip": {"trip_id": "a", "schedule_relationship": "CANCELED"}},
+        {
+            "trip": {"trip_id": "a", "schedule_relationship": "DUPLICATED"},
+            "trip_properties": {"trip_id": "b"},
+        },
+    ],
+)
+def test_other_run_of_the_same_trip_id_gives_no_delay(other):
+    add_position(feed := build_feed(START_S), "a", 0, -150)
+    feed.entity[0].vehicle.trip.start_time = "07:30:00"
+    add_trip_update(feed, "a", delay=100)
+    feed.entity.add(id="other", trip_update=other | {"delay": 5})
+    assert find_lateness_s(feed) == 100
+
+
+def test_vehicle_without_a_trip_gets_the_current_trip_of_its_block():
+    add_position(feed := build_feed(START_S), "", 0, -150, vehicle={"id": "7"})
+    for trip, delay, offset_s in [("next", 0, 1800), ("past", 9, -600), ("current", 300, 40)]:
+        stops = [build_stop(1, delay=delay, time=START_S + offset_s)]
+        add_trip_update(feed, trip, stop_time_update=stops, vehicle={"id": "7"})
+    assert find_lateness_s(feed) == 300
+
+
+def test_stops_are_read_once_however_many_vehicles_name_their_trip(monkeypatch):
+    feed, read_delay = build_feed(START_S), mock.Mock(return_value=5.0)
+    monkeypatch.setattr("polefuse.adapters.priority.trips._read_stop_delay_s", read_delay)
+    add_trip_update(feed, "a", stop_time_update=[build_stop(key) for key in range(100)])
+    for _ in range(50):
+        add_position(feed, "a", 0, -150, current_stop_sequence=99)
+    assert build_adherence(feed).count_vehicles(START_S) == (50, 50)
+    assert read_delay.call_count == 100
+
+
+@pytest.mark.parametrize("retry_after", ["600", "Fri, 31 Dec 2100 23:59:59 GMT", "soon"])
+def test_feed_is_not_read_again_before_its_retry_after(monkeypatch, retry_after):
+    monkeypatch.setattr("polefuse.adapters.priority.feeds._POLL_INTERVAL_S", 0)
+    paths = []
+
+    async def serve_feed(request):
+        paths.append(request.path)
+        status = 429 if request.path == "/limited" else 404
+        return web.Response(status=status, headers={"Retry-After": retry_after})
+
+    async def read_feeds():
+        (application := web.Application()).router.add_get("/{name}", serve_feed)
+        async with test_utils.TestServer(application) as server:
+            sources = FeedSources([str(server.make_url(key)) for key in ("/limited", "/other")], {})
+            task = asyncio.create_task(follow_feeds(sources, ScheduleAdherence(), time.time))
+            await wait_until(lambda: paths.count("/other") > 5)
+            task.cancel()
+
+    asyncio.run(read_feeds())
+    assert paths.count("/limited") == 1

@@ -173,3 +173,35 @@ def test_files_survive_a_partial_row_and_a_refusing_disk(tmp_path, caplog):
     assert rows[1:] == [["2027-01-15T08:00:02.000Z", "7", "'=1+1, east", "", "", "", "0"]]
     assert (tmp_path / "detectors/7.csv").read_text().splitlines()[1:] == ["7,4,10,Presence"]
     assert "is not written" in caplog.text and "is written again" in caplog.text
+
+
+def test_predicted_vehicle_in_the_unobserved_area_is_no_entry():
+    signal = run_signal(cross_stop_line(15), 14)
+    signal.result_fields = {"unobserved_area_m": UnobservedArea([(0, -200, 7, 0)], [])}
+    signal.run_until(21)
+    assert not list_entries(signal)
+
+
+def test_queue_that_reaches_the_unobserved_area_is_truncated():
+    cars = [build_road_user("car", -13.25 - 7 * index) for index in range(16)]
+    area = UnobservedArea([(0, -200, 7, -126)], [], is_provisional=True)
+    assert measure_queues(cars, unobserved_area_m=area)[0] == (110.5, 16, True)
+    assert measure_queues(cars[:10], unobserved_area_m=area)[0] == (68.5, 10, False)
+
+
+def test_long_tail_of_zeros_is_removed_and_a_carriage_return_is_quoted(tmp_path):
+    async def write_record(name):
+        log = SignalLog(tmp_path)
+        log.add_record(7, QueueLength(START_S, name, "", 1.5, 1, False))
+        await log.flush_records()
+
+    path = tmp_path / "queues/2027-01-15T08.csv"
+    asyncio.run(write_record("east"))
+    path.write_bytes(path.read_bytes() + bytes(20_000))
+    asyncio.run(write_record("west\r=1+1"))
+    with path.open(newline="") as file:
+        rows = list(csv.reader(file))[1:]
+    assert rows == [
+        ["2027-01-15T08:00:00.000Z", "7", name, "", "1.5", "1", "0"]
+        for name in ("east", "west\r=1+1")
+    ]

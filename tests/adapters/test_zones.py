@@ -1,6 +1,7 @@
 """The map's detector zones: what they select, their timing, and changes of the map."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -212,3 +213,19 @@ def test_restart_continues_the_call_of_a_zone_without_activity(answer, is_called
     bank.set_map(build_map([build_zone()]), 200)
     bank.add_result(result, START_S, 0)
     assert bank.get_group_bits(0)[GROUP] == is_called
+
+
+def test_pulses_stay_apart_on_a_slow_link():
+    traffic = join_traffic(
+        *(
+            drive_north("car", 2 + key // 2 * 4, 10, -35, x_m=2 + key % 2 * 3, object_id=key)
+            for key in range(10)
+        )
+    )
+    signal, states = VirtualSignal([build_zone(mode="pulse")], traffic), []
+    signal.max_delay_s = 0.25
+    signal.start_adapter()
+    for step in range(200, 2400):
+        signal.run_until(step / 100)
+        states.append(signal.controller.bits[GROUP])
+    assert sum(second > first for first, second in itertools.pairwise(states)) == 10

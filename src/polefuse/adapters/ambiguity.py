@@ -37,3 +37,20 @@ def exclude_ignored(
         return objects
     is_ignored = geometry.is_ignored([item.x_m for item in objects], [item.y_m for item in objects])
     return list(itertools.compress(objects, ~is_ignored))
+
+
+def exclude_unobserved(vehicles: list[DetectedObject], result: Result) -> list[DetectedObject]:
+    """Return those of the vehicles of result that are seen, and not only predicted.
+
+    A provisional area only lacks earlier traffic, so a working sensor reports what is listed in it.
+    """
+    if (area := result.get_unobserved_area()).is_provisional or not area.vehicles:
+        return vehicles
+    return [
+        item
+        for item in vehicles
+        if not any(
+            west <= item.x_m < east and south <= item.y_m < north
+            for west, south, east, north in area.vehicles
+        )
+    ]

@@ -56,7 +56,7 @@ class DetectorWriter:
 
     def skip_writes(self, now_s: float) -> None:
         """Call this instead of send_write while another process drives the controller."""
-        self._write = None
+        self._write = self._bank.written_bits = None
         self._bank.release_calls(now_s - _STANDBY_HOLD_S)
 
     def send_write(self, now_s: float) -> float:
@@ -74,7 +74,8 @@ class DetectorWriter:
                 for part in parts
             ]
             handle_answer = functools.partial(self._handle_answer, parts, bits)
-            self._written_bits = bits
+            self._written_bits, earlier = bits, self._bank.written_bits or {}
+            self._bank.written_bits = {key: bits[key] | earlier.get(key, 0) for key in bits}
             self._write = self._client.send_requests(
                 SET_REQUEST, bindings, handle_answer, now_s, is_probe=True
             )
@@ -114,6 +115,8 @@ class DetectorWriter:
             else:
                 self.refused_groups.update(part)
                 refusal = refusal or response.error
+        if write is self._write:
+            self._bank.written_bits = bits
         is_partly_accepted = len(unwritten_groups) < len(bits)
         self._lease.add_answer(write.sent_s, refusal, now_s, is_partly_accepted=is_partly_accepted)
         self._bank.release_calls(write.sent_s, unwritten_groups)

@@ -39,10 +39,13 @@ class DetectorBank:
 
     Attributes:
         earlier_area: The unobserved area of no_activity_s before the first result.
+        written_bits: The calls that the controller may have from this process, or None if this
+            process does not write.
     """
 
     def __init__(self, settings: ControllerSettings) -> None:
         self.earlier_area: UnobservedArea | None = None
+        self.written_bits: GroupBits | None = None
         self._settings = settings
         self._states: list[ZoneState] = []
         self._bits: GroupBits = {}
@@ -102,7 +105,10 @@ class DetectorBank:
             classes: [box for box in boxes if has_class(box.item, classes)]
             for classes in self._class_sets
         }
+        output_bits = {} if self.written_bits is None else self._add_held_calls(self.written_bits)
         for index, state in enumerate(self._states):
+            group, mask = self._masks[index]
+            state.is_output_set = bool(output_bits.get(group, 0) & mask)
             if is_observed := index not in unobserved:
                 state.record_observation(valid_until_s, monotonic_s)
             state.add_footprints(footprints[state.classes], is_observed, monotonic_s)
@@ -123,9 +129,12 @@ class DetectorBank:
 
     def get_held_bits(self, monotonic_s: float) -> GroupBits:
         """Return get_group_bits with the calls that have not been released, even if they ended."""
-        bits = dict(self.get_group_bits(monotonic_s))
+        return self._add_held_calls(self.get_group_bits(monotonic_s))
+
+    def _add_held_calls(self, bits: GroupBits) -> GroupBits:
+        bits = dict(bits)
         for key, mask in self._held_calls:
-            bits[key] |= mask
+            bits[key] = bits.get(key, 0) | mask
         return bits
 
     def list_fail_safe_zones(self, monotonic_s: float) -> list[int]:

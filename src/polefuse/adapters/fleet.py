@@ -6,6 +6,7 @@ import logging
 import math
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
+from enum import IntEnum
 from http import HTTPStatus
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -27,7 +28,7 @@ from polefuse.adapters.priority.schedule import ScheduleAdherence
 from polefuse.adapters.signal_log.files import SignalLog
 from polefuse.adapters.signal_log.records import Record
 from polefuse.adapters.site_clock import SiteClock
-from polefuse.client import Client, Result
+from polefuse.client import Client, Result, Unavailable
 from polefuse.client.connection import TRANSIENT_ERRORS
 from polefuse.client.names import IntersectionNames, fetch_intersection_names
 from polefuse.config.access import hash_token
@@ -42,10 +43,35 @@ _POLL_INTERVAL_S: Final = 0.1
 _NAME_RETRY_INTERVAL_S: Final = 2.0
 # A standby writes to a controller at most this long after the primary last listed it.
 _LEASE_S: Final = 0.5
-# Takes a list of ControllerSettings.keys, and answers with the remaining lease of each.
-_LEASES_PATH: Final = "/v2/controllers"
+# Takes a list of ControllerSettings.keys, each with a _StandbyState, and answers with their leases.
+_LEASES_PATH: Final = "/v3/controllers"
+# A primary without an outcome for this long gives way to a standby that has one within the second
+# time. They differ, so that nothing changes hands when the outcomes stop for both.
+_PRIMARY_SILENCE_S: Final = 1.0
+_STANDBY_SILENCE_S: Final = 0.3
 
 _logger = logging.getLogger(__name__)
+
+
+class _StandbyState(IntEnum):
+    WITHOUT_OUTCOMES = 0
+    READY = 1
+    WRITING = 2  # with outcomes
+
+
+def _get_standby_state(driver: ControllerDriver) -> _StandbyState:
+    if driver.silence_s > _STANDBY_SILENCE_S:
+        return _StandbyState.WITHOUT_OUTCOMES
+    return _StandbyState.WRITING if driver.is_writing else _StandbyState.READY
+
+
+def _answer_standby(driver: ControllerDriver, state: _StandbyState) -> float:
+    """Return the lease of driver. It stops writing only once the standby reaches the controller."""
+    if state is _StandbyState.WITHOUT_OUTCOMES or driver.silence_s < _PRIMARY_SILENCE_S:
+        return driver.remaining_lease_s
+    if state is _StandbyState.WRITING:
+        driver.suspend_writes(_LEASE_S)
+    return 0
 
 
 class FleetOptions(NamedTuple):
@@ -108,10 +134,15 @@ class _FleetMember:
         self._clock.intersections.append(key)
         if self.driver.session.needs_map:
             tasks.create_task(self._maps.follow_map(client, key))
+            tasks.create_task(self._maps.follow_centre(client, key))
         age_s = self.driver.settings.no_activity_s
         needs_history = 0 < age_s < math.inf  # That time has begun before this process.
         async with contextlib.aclosing(follow_intersection(client, key)) as events:
             async for event in events:
+                if isinstance(event, Result):
+                    self._maps.result_frame = event.frame
+                    if not self._maps.is_valid and self.driver.settings.zones is None:
+                        event = Unavailable(0.0, "the map is invalid")
                 if needs_history and isinstance(event, Result) and event.status == "result":
                     needs_history, bank = False, self.driver.session.bank
                     bank.earlier_area = await fetch_earlier_area(client, event, age_s)
@@ -152,11 +183,16 @@ def _build_application(
         if token:  # A refused standby would write to the controllers too.
             _require_token(request, token)
         try:
-            keys = msgspec.json.decode(await request.read(), type=list[LeaseKey])
+            query = msgspec.json.decode(
+                await request.read(), type=list[tuple[LeaseKey, _StandbyState]]
+            )
         except (msgspec.DecodeError, UnicodeError) as error:
             raise web.HTTPBadRequest(text=str(error)) from None
-        leases_s = {key: item.remaining_lease_s for item in drivers for key in item.settings.keys}
-        return web.Response(body=msgspec.json.encode([leases_s.get(key, 0) for key in keys]))
+        by_key = {key: item for item in drivers for key in item.settings.keys}
+        leases_s = [
+            _answer_standby(by_key[key], state) if key in by_key else 0 for key, state in query
+        ]
+        return web.Response(body=msgspec.json.encode(leases_s))
 
     application = web.Application()
     application.add_routes([web.get("/metrics", get_metrics), web.post(_LEASES_PATH, list_leases)])
@@ -169,7 +205,6 @@ async def _follow_primary(
     """Keep the drivers suspended whose controllers accept the primary's writes."""
     timeout = aiohttp.ClientTimeout(total=_LEASE_S)
     keys = [key for driver in drivers for key in driver.settings.keys]
-    query = msgspec.json.encode(keys)
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(resolver=HostResolver()),
         timeout=timeout,
@@ -177,6 +212,8 @@ async def _follow_primary(
     ) as session:
         status = 0
         while True:
+            states = [_get_standby_state(item) for item in drivers for _ in item.settings.keys]
+            query = msgspec.json.encode(list(zip(keys, states, strict=True)))
             with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
                 async with session.post(primary_url + _LEASES_PATH, data=query) as response:
                     if status != response.status == HTTPStatus.UNAUTHORIZED:

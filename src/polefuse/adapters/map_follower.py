@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import os
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Final, NoReturn
@@ -16,16 +17,25 @@ from polefuse.adapters.controller_file import ControllerSettings
 from polefuse.client import Client, RequestError
 from polefuse.client.connection import TRANSIENT_ERRORS
 from polefuse.config.files import replace_file
+from polefuse.config.site import Intersection
+from polefuse.config.topology import Centre, LayoutPeriod
 from polefuse.errors import InputError
 from polefuse.maps.documents import IntersectionDocument, MapContext
 from polefuse.maps.geometry import IntersectionMap, build_intersection_map
 
 _POLL_INTERVAL_S: Final = 3.0
 _RETRY_INTERVAL_S: Final = 1.0
+_CENTRE_INTERVAL_S: Final = 0.3
+_READ_ERRORS: Final = (RequestError, InputError, msgspec.DecodeError, *TRANSIENT_ERRORS)
+_decode_document: Final = msgspec.json.Decoder(IntersectionDocument).decode
 
 
 class _Header(msgspec.Struct):
     polefuse: MapContext
+
+
+def _get_centre(item: MapContext | Intersection) -> Centre:
+    return Centre(item.latitude, item.longitude)
 
 
 def _get_copy_path(settings: ControllerSettings) -> Path:
@@ -36,7 +46,14 @@ def _get_copy_path(settings: ControllerSettings) -> Path:
 
 
 class MapFollower:
-    """Passes each new map to set_map. report gets a message whose subject is the controller."""
+    """Passes each new map to set_map. report gets a message whose subject is the controller.
+
+    Results get a moved centre later than the map does, so the map is projected with theirs.
+
+    Attributes:
+        result_frame: Of the newest result. The caller sets it.
+        is_valid: False while the newest map is unusable, so that no result may end a call.
+    """
 
     def __init__(
         self,
@@ -44,53 +61,106 @@ class MapFollower:
         set_map: Callable[[IntersectionMap, MapContext], None],
         report: Callable[[str], None],
     ) -> None:
+        self.result_frame: int | None = None
+        self.is_valid = True
         self._settings, self._set_map, self._report = settings, set_map, report
         self._context: MapContext | None = None  # of the newest answer
+        self._document: IntersectionDocument | None = None
+        self._result_centre: Centre | None = None
+        self._save_lock = asyncio.Lock()  # It keeps the order of the revisions.
 
     def load_copy(self) -> None:
         """Use the map of an earlier process, without which no detector could call yet."""
         with contextlib.suppress(OSError, RuntimeError, ValueError, msgspec.DecodeError):
-            self._use_document(_get_copy_path(self._settings).read_bytes())
+            self._document = _decode_document(_get_copy_path(self._settings).read_bytes())
+            self._project_document()
 
     async def follow_map(self, client: Client, intersection: int) -> NoReturn:
-        """Poll the replicas of intersection."""
+        """Poll all replicas of intersection, since one that is cut off has an old map."""
         connection, problem = client.connection, ""
-        while True:
+        path, urls = f"/v1/intersections/{intersection}/map", list[str]()
+
+        async def poll_replica(url: str) -> Exception | None:
             try:
-                urls = await connection.find_replicas(intersection)
-                while True:
-                    path = f"/v1/intersections/{intersection}/map"
-                    await self._adopt_document(await connection.fetch_hedged(urls, path))
-                    problem = ""
-                    await asyncio.sleep(_POLL_INTERVAL_S)
-            except (RequestError, InputError, msgspec.DecodeError, *TRANSIENT_ERRORS) as error:
-                if not problem:
-                    self._report(f"cannot read its map, and keeps any earlier one: {error}")
-                problem = str(error)
-            await asyncio.sleep(_RETRY_INTERVAL_S)
+                await self._adopt_document(await connection.fetch_hedged([url], path))
+            except _READ_ERRORS as error:
+                return error
+            return None
+
+        while True:
+            start_s, errors = time.monotonic(), list[Exception | None]()
+            try:
+                urls = urls or await connection.find_replicas(intersection)
+                errors = await asyncio.gather(*map(poll_replica, urls))
+            except _READ_ERRORS as error:
+                errors = [error]
+            if all(errors) and not problem:
+                self._report(f"cannot read its map, and keeps any earlier one: {errors[0]}")
+            problem = str(errors[0]) if all(errors) else ""
+            if any(errors):  # The replicas may have moved.
+                with contextlib.suppress(*_READ_ERRORS):
+                    urls = await connection.find_replicas(intersection)
+            interval_s = _RETRY_INTERVAL_S if problem else _POLL_INTERVAL_S
+            await asyncio.sleep(start_s + interval_s - time.monotonic())
+
+    async def follow_centre(self, client: Client, intersection: int) -> NoReturn:
+        """Ask for the centre of the newest result until it is that of the map."""
+        connection, asked_frame = client.connection, None
+        while True:
+            await asyncio.sleep(_CENTRE_INTERVAL_S)
+            context, frame = self._context, self.result_frame
+            if (
+                context is None
+                or frame == asked_frame
+                or self._result_centre == _get_centre(context)
+            ):
+                continue
+            with contextlib.suppress(*_READ_ERRORS):
+                asked_frame, urls = frame, await connection.find_replicas(intersection)
+                path = f"/v1/intersections/{intersection}/layouts/{frame}"
+                body = await connection.fetch_hedged(urls, path)
+                if item := msgspec.json.decode(body, type=LayoutPeriod).intersection:
+                    previous = self._result_centre or _get_centre(context)
+                    self._result_centre = _get_centre(item)
+                    if self._result_centre != previous:
+                        self._project_document()
 
     async def _adopt_document(self, content: bytes) -> None:
         context, known = msgspec.json.decode(content, type=_Header).polefuse, self._context
         if known and context.site_revision <= known.site_revision:
             return  # A replica may be behind.
-        if known is None or replace(known, site_revision=context.site_revision) != context:
-            geometry = self._use_document(content)
+        if known and replace(known, site_revision=context.site_revision) == context:
+            self._context = context
+            return
+        self._document, self._context = _decode_document(content), context
+        if geometry := self._project_document():
             strategy_count = sum(bool(item.priority_strategy) for item in geometry.approaches)
             self._report(
                 f"has the map of revision {context.site_revision}, with {len(geometry.zones)} "
                 f"detector zone(s) and {strategy_count} approach(es) with a priority_strategy"
             )
             try:
-                await asyncio.to_thread(self._save_copy, content)
+                async with self._save_lock:
+                    await asyncio.to_thread(self._save_copy, content)
             except (OSError, RuntimeError) as error:
                 self._report(f"has no saved map for a start while no node answers: {error}")
-        self._context = context
 
-    def _use_document(self, content: bytes) -> IntersectionMap:
-        document = msgspec.json.decode(content, type=IntersectionDocument)
-        context = document.polefuse
-        geometry = build_intersection_map(document.features, context.latitude, context.longitude)
-        self._set_map(geometry, context)
+    def _project_document(self) -> IntersectionMap | None:
+        assert self._document is not None
+        context = self._document.polefuse
+        centre = self._result_centre or _get_centre(context)
+        try:
+            geometry = build_intersection_map(
+                self._document.features, centre.latitude, centre.longitude
+            )
+        except InputError as error:
+            self.is_valid = False
+            self._report(f"calls all its detectors until its map is corrected: {error}")
+            return None
+        self.is_valid = True
+        self._set_map(
+            geometry, replace(context, latitude=centre.latitude, longitude=centre.longitude)
+        )
         return geometry
 
     def _save_copy(self, content: bytes) -> None:

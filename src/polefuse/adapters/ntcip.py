@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import time
 from collections.abc import AsyncIterable, Callable
@@ -45,6 +46,12 @@ class ControllerDriver:
         self._timer_s = 0.0  # when it expires
         self._error, self._is_suspended = "no write yet", False
         self._refusals: list[str] = []
+        self._outcome_s = -math.inf  # the arrival of the newest
+
+    @property
+    def silence_s(self) -> float:
+        """The time since a result or an abstain has arrived."""
+        return time.monotonic() - self._outcome_s
 
     @property
     def remaining_lease_s(self) -> float:
@@ -126,7 +133,7 @@ class ControllerDriver:
         lease, now_s = self.session.lease, time.monotonic()
         if self._is_suspended != (is_suspended := now_s < self.session.resume_s):
             self._is_suspended = is_suspended
-            self.log_change("is left to the primary" if is_suspended else "is taken over")
+            self.log_change("is left to the other adapter" if is_suspended else "is taken over")
         error = lease.refusal or ("" if now_s < lease.end_s else self._error)
         if self.session.has_heartbeat and lease.is_silent(now_s):
             error = self._link.error or "no response"
@@ -142,6 +149,7 @@ class ControllerDriver:
         logged_zones = None
         async for event in events:
             if isinstance(event, Result):
+                self._outcome_s = time.monotonic()
                 self.session.add_result(event, self._get_time_s(), time.monotonic())
                 self._advance_time()
             if logged_zones != (logged_zones := self.list_fail_safe_zones()):

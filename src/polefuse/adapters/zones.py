@@ -24,6 +24,8 @@ _PULSE_MEMORY_S: Final = 10.0
 # A pulse counts a road user, so it needs more certainty than a call that only must not miss one.
 _MIN_PULSE_SCORE: Final = 0.7
 _MAX_PENDING_PULSE_COUNT: Final = 5
+# A pulse waits at most this long for the controller to accept the end of the previous one.
+_MAX_PAUSE_S: Final = 2.0
 
 
 class Footprint(NamedTuple):
@@ -80,6 +82,7 @@ class ZoneState:
 
     Attributes:
         is_calling: Whether road users make it call.
+        is_output_set: Whether the controller may still have its detector's call.
         valid_until_s: When it must call because no recent result has observed it.
         unverified_since_s: When the results began to show that no sensor is known to face it.
     """
@@ -89,6 +92,7 @@ class ZoneState:
         default_classes = VEHICLE_CLASSES if zone.kind == "vehicle" else {"pedestrian"}
         self.classes = frozenset(zone.properties.classes or default_classes)
         self.is_calling, self.valid_until_s = False, -math.inf
+        self.is_output_set = False
         self.unverified_since_s: float | None = None
         self._bounds_m = zone.polygon.bounds
         shapely.prepare(zone.polygon)
@@ -144,7 +148,10 @@ class ZoneState:
             if now_s - first_s >= self._properties.delay_s:
                 first_s, self._pending_pulse_count = math.inf, self._pending_pulse_count + 1
             visits[key] = visits[item.id] = first_s, now_s
-        is_due = now_s - self._pulse_edge_s >= _MIN_PULSE_S
+        is_pause_unwritten = self.is_output_set and not self.is_calling
+        is_due = now_s - self._pulse_edge_s >= (
+            _MAX_PAUSE_S if is_pause_unwritten else _MIN_PULSE_S
+        )
         if is_due and (self.is_calling or self._pending_pulse_count):
             self.is_calling, self._pulse_edge_s = not self.is_calling, now_s
             count = self._pending_pulse_count - self.is_calling

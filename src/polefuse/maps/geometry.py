@@ -23,7 +23,6 @@ from polefuse.maps.properties import (
     LIST_KEYS,
     PROPERTY_TYPES,
     ApproachProperties,
-    CrosswalkProperties,
     DetectorKind,
     DetectorProperties,
     LaneProperties,
@@ -270,14 +269,21 @@ def name_side(direction_rad: float) -> str:
     return _SIDE_NAMES[round(direction_rad / (math.pi / 2)) % len(_SIDE_NAMES)]
 
 
-def _require_unique_names(shapes: Sequence[_Shape], names: Sequence[str]) -> None:
-    for index, (shape, name) in enumerate(zip(shapes, names, strict=True)):
-        if name in names[:index]:
+def _assign_names(shapes: Sequence[_Shape], defaults: Sequence[str], is_saved: bool) -> list[str]:
+    """Return unique names. Defaults depend on the centre, so those of a saved map can collide."""
+    own_names, names = [shape.properties.name for shape in shapes], list[str]()
+    for shape, own_name, default in zip(shapes, own_names, defaults, strict=True):
+        name, numbers = own_name or default, itertools.count(2)
+        while is_saved and not own_name and name in (*names, *own_names):
+            name = f"{default} {next(numbers)}"
+        if name in names:
             message = f"another {shape.kind} is also called {name!r}; give each its own name"
             raise FeatureError(shape.feature_index, message)
+        names.append(name)
+    return names
 
 
-def _build_approaches(shapes: dict[str, list[_Shape]]) -> tuple[Approach, ...]:
+def _build_approaches(shapes: dict[str, list[_Shape]], is_saved: bool) -> tuple[Approach, ...]:
     for first, second in itertools.combinations(shapes["approach"], 2):
         if first.geometry.contains(shapely.centroid(second.geometry)):
             raise FeatureError(second.feature_index, "its middle lies in another approach")
@@ -289,7 +295,7 @@ def _build_approaches(shapes: dict[str, list[_Shape]]) -> tuple[Approach, ...]:
         heading_rad = _compute_heading_rad(shape.geometry, lines.get(index))
         approaches.append(
             Approach(
-                properties.name or name_side(heading_rad + math.pi),
+                name_side(heading_rad + math.pi),
                 shape.geometry,
                 heading_rad,
                 lines[index].geometry if index in lines else None,
@@ -297,7 +303,9 @@ def _build_approaches(shapes: dict[str, list[_Shape]]) -> tuple[Approach, ...]:
                 properties.priority_strategy,
             )
         )
-    _require_unique_names(shapes["approach"], [item.name for item in approaches])
+    names = _assign_names(shapes["approach"], [item.name for item in approaches], is_saved)
+    pairs = zip(approaches, names, strict=True)
+    approaches = [dataclasses.replace(item, name=name) for item, name in pairs]
     for shape in shapes["lane"]:
         container = _find_container(shape.geometry, [item.polygon for item in approaches])
         if container is None:
@@ -318,10 +326,12 @@ def _build_approaches(shapes: dict[str, list[_Shape]]) -> tuple[Approach, ...]:
     return tuple(approaches)
 
 
-def _build_crosswalk(shape: _Shape) -> Crosswalk:
-    properties: CrosswalkProperties = shape.properties
-    name = properties.name or name_side(cmath.phase(_get_centroid(shape.geometry)))
-    return Crosswalk(name, shape.geometry, properties.phase)
+def _build_crosswalks(shapes: Sequence[_Shape], is_saved: bool) -> tuple[Crosswalk, ...]:
+    sides = [name_side(cmath.phase(_get_centroid(shape.geometry))) for shape in shapes]
+    return tuple(
+        Crosswalk(name, shape.geometry, shape.properties.phase)
+        for shape, name in zip(shapes, _assign_names(shapes, sides, is_saved), strict=True)
+    )
 
 
 def describe_unpublished_zone(
@@ -358,7 +368,8 @@ def build_intersection_map(
 ) -> IntersectionMap:
     """Return the map of the intersection with that centre, or raise FeatureError.
 
-    With range_m, detector zones must lie in the published area, or they would miss road users.
+    With range_m, the map is checked as a new one: its default names must differ, and its detector
+    zones must lie in the published area, or they would miss road users.
     """
     projection = LocalProjection(latitude, longitude)
     shapes: dict[str, list[_Shape]] = {kind: [] for kind in PROPERTY_TYPES}
@@ -370,9 +381,9 @@ def build_intersection_map(
             raise FeatureError(index, str(error)) from None
         kind = feature.properties["kind"]
         shapes[kind].append(_Shape(index, kind, properties, geometry))
-    approaches = _build_approaches(shapes)
-    crosswalks = tuple(map(_build_crosswalk, shapes["crosswalk"]))
-    _require_unique_names(shapes["crosswalk"], [item.name for item in crosswalks])
+    is_saved = range_m == math.inf
+    approaches = _build_approaches(shapes, is_saved)
+    crosswalks = _build_crosswalks(shapes["crosswalk"], is_saved)
     zones = (
         _build_zone(item, approaches, range_m) for key in _DETECTOR_KINDS for item in shapes[key]
     )

@@ -88,7 +88,7 @@ class VirtualSignal:
             plan or TimingPlan(), self.map.zones, "private", START_S
         )
         self.sessions, self.paused, self.records, self.messages = {}, set(), [], []
-        self.unsubscribed = set()
+        self.unsubscribed, self.result_fields = set(), {}
         self.loss, self.max_delay_s, self.are_adapters_connected = 0, 0, True
         self.time_s, self.max_open_count, self.random = 0.0, 0, random.Random(seed)
         self._steps, self._serials, self._queue = itertools.count(), itertools.count(), []
@@ -119,7 +119,7 @@ class VirtualSignal:
                 self._renew_lease(running)
             if step % 10 == 5:
                 capture_s = now_s - RESULT_LATENCY_S
-                result = build_frame(self.list_objects(capture_s), capture_s)
+                result = build_frame(self.list_objects(capture_s), capture_s, **self.result_fields)
                 for name in (key for key in running if key not in self.unsubscribed):
                     running[name].add_result(result, START_S + now_s, now_s)
             while self._queue and self._queue[0][0] <= now_s:

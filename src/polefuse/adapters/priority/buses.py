@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
-from polefuse.adapters.ambiguity import exclude_ignored
+from polefuse.adapters.ambiguity import exclude_ignored, exclude_unobserved
 from polefuse.adapters.controller_file import PrioritySettings
 from polefuse.adapters.zones import MIN_MOVING_SPEED_M_S, measure_closing_speed_m_s
 from polefuse.maps.geometry import Approach, IntersectionMap
@@ -77,6 +77,7 @@ class BusTracker:
         self._map = IntersectionMap()
         self._approaches: list[tuple[int, Approach]] = []  # with their strategies
         self._buses: dict[int, _Bus] = {}  # by object ID
+        self._passed_ids: set[int] = set()  # of the listed buses that have checked out
         self._served_ids: dict[int, int] = {}  # by strategy
         self._sequences = Counter[int]()  # by strategy
         self.begin_startup(now_s)
@@ -125,7 +126,10 @@ class BusTracker:
             and item.duplicate_of is None
             and item.alternative_class is None
         ]
-        for item in exclude_ignored(buses, self._map):
+        self._passed_ids.intersection_update(item.id for item in result.objects)
+        for item in exclude_ignored(exclude_unobserved(buses, result), self._map):
+            if item.id in self._passed_ids:
+                continue
             for strategy, approach in self._approaches:
                 if _is_on_approach(item, approach) and self._add_sighting(
                     item, strategy, approach, capture_s
@@ -189,4 +193,5 @@ class BusTracker:
         bus = self._buses.get(item.id)
         if bus and _has_reached_line(item, bus.approach):
             del self._buses[item.id]
+            self._passed_ids.add(item.id)
             self._sequences[bus.strategy] += self._served_ids.get(bus.strategy) == item.id

@@ -1,9 +1,7 @@
 """The CSV files of the log. A slow or full disk never delays a controller."""
 
 import asyncio
-import csv
 import fcntl
-import io
 import logging
 import os
 from collections import defaultdict
@@ -21,7 +19,7 @@ _FLUSH_INTERVAL_S: Final = 1.0
 _MAX_PENDING_COUNT: Final = 500_000
 _BATCH_COUNT: Final = 2000
 _PROBE_COUNT: Final = 20
-_MAX_ROW_BYTES: Final = 8192
+_BLOCK_BYTES: Final = 8192
 # By type: the directory, the length of the time's prefix that names a file, and the columns.
 _TABLES: Final[dict[type, tuple[str, int, str]]] = {
     Event: ("events", 13, "TimeStamp,DeviceId,EventId,Parameter"),
@@ -37,16 +35,17 @@ _DETECTORS_DIRECTORY: Final = "detectors"
 _logger = logging.getLogger(__name__)
 
 
-def _format_cell(value: object) -> object:
-    if isinstance(value, str):  # A spreadsheet would evaluate such a name.
-        return f"'{value}" if value.startswith(("=", "+", "-", "@", "\t", "\r")) else value
-    return int(value) if isinstance(value, int) else value
+def _format_cell(value: object) -> str:
+    if not isinstance(value, str):
+        return "" if value is None else str(int(value) if isinstance(value, int) else value)
+    if value.startswith(("=", "+", "-", "@", "\t", "\r")):  # A spreadsheet would evaluate it.
+        value = f"'{value}"
+    # The csv module quotes only the characters of its own line terminator.
+    return '"{}"'.format(value.replace('"', '""')) if set(value) & set(',"\r\n') else value
 
 
 def _format_rows(rows: Iterable[Sequence[object]]) -> bytes:
-    writer = csv.writer(text := io.StringIO(), lineterminator="\n")
-    writer.writerows(map(_format_cell, row) for row in rows)
-    return text.getvalue().encode()
+    return "".join(",".join(map(_format_cell, row)) + "\n" for row in rows).encode()
 
 
 def _name_function(zone: DetectorZone) -> str:
@@ -56,13 +55,21 @@ def _name_function(zone: DetectorZone) -> str:
     return rule.function or ("Presence" if is_presence else "Advance")
 
 
+def _find_last_row_end(descriptor: int, size: int) -> int:
+    """A power failure can leave any number of zeros at the end of a file."""
+    for stop in range(size, 0, -_BLOCK_BYTES):
+        start = max(stop - _BLOCK_BYTES, 0)
+        if length := os.pread(descriptor, stop - start, start).rfind(b"\n") + 1:
+            return start + length
+    return 0
+
+
 def _append_rows(path: Path, header: str, content: bytes) -> None:
     """Append content, after removing the partial row that a crash or a full disk has left."""
     path.parent.mkdir(exist_ok=True)
     with path.open("a+b", buffering=0) as file:
         fcntl.flock(file, fcntl.LOCK_EX)  # Several processes may share the directory.
-        start = max(file.seek(0, os.SEEK_END) - _MAX_ROW_BYTES, 0)
-        size = start + os.pread(file.fileno(), _MAX_ROW_BYTES, start).rfind(b"\n") + 1
+        size = _find_last_row_end(file.fileno(), file.seek(0, os.SEEK_END))
         file.truncate(size)
         content = content if size else f"{header}\n".encode() + content
         if file.write(content) < len(content):

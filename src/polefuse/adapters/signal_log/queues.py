@@ -14,7 +14,7 @@ from polefuse.adapters.signal_log.approach_traffic import (
 from polefuse.adapters.signal_log.records import QueueLength
 from polefuse.adapters.zones import compute_covered_share, measure_front_distance_m
 from polefuse.maps.geometry import Approach, IntersectionMap, Lane
-from polefuse.results.schema import DetectedObject, Result
+from polefuse.results.schema import DetectedObject, Result, UnobservedArea
 
 _MAX_QUEUED_SPEED_M_S: Final = 2.0
 # A larger gap ends the queue. One to a moving vehicle may also grow by a headway.
@@ -22,6 +22,17 @@ _MAX_GAP_M: Final = 10.0
 _HEADWAY_S: Final = 2.0
 # A lane with a smaller share in the unobserved area only touches it.
 _MIN_UNOBSERVED_SHARE: Final = 0.1
+
+
+def _is_end_unobserved(
+    approach: Approach, lane: shapely.Geometry, length_m: float, area: UnobservedArea
+) -> bool:
+    """Return whether the queue's next vehicle could stand in the unobserved area."""
+    if not area.vehicles:
+        return False
+    inner, outer = shapely.buffer(approach.stop_line, [length_m, length_m + 2 * _MAX_GAP_M])
+    behind = (lane & outer) - inner
+    return behind.area > 0 and compute_covered_share(behind, area.vehicles) > _MIN_UNOBSERVED_SHARE
 
 
 class QueueMeter:
@@ -62,5 +73,8 @@ class QueueMeter:
                 reach_m = max(reach_m, rear_m + _MAX_GAP_M + _HEADWAY_S * speed_m_s)
                 if speed_m_s < _MAX_QUEUED_SPEED_M_S:
                     length_m, count = max(length_m, rear_m), count + 1
-            is_truncated = bool(count) and length_m > end_m - _MAX_GAP_M / 2
+            is_truncated = bool(count) and (
+                length_m > end_m - _MAX_GAP_M / 2
+                or _is_end_unobserved(approach, visible, length_m, area)
+            )
             yield QueueLength(time_s, *names, round(length_m, 1), count, is_truncated)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Final
 
+from polefuse.adapters.ambiguity import exclude_unobserved
 from polefuse.adapters.signal_log.approach_traffic import (
     find_lane,
     pair_with_approaches,
@@ -57,7 +58,7 @@ class RedLightMonitor:
         for key in [key for key, item in tracks.items() if time_s - item.seen_s > _LOSS_TIMEOUT_S]:
             if (track := tracks.pop(key)).entry and track.has_entered:
                 yield track.entry
-        vehicles = select_vehicles(result, self._map)
+        vehicles = exclude_unobserved(select_vehicles(result, self._map), result)
         for item in (item for item in vehicles if item.id in tracks):
             track = tracks[item.id]
             front_m = measure_front_distance_m(track.approach, item)

@@ -1,0 +1,18 @@
+# The adapter used a stale or mismatched map
+
+A tester model found four ways in which a waiting road user got neither a call nor a fail-safe call.
+
+| Reproduction | Cause | Fix | Test |
+|---|---|---|---|
+| `signals/stale-map-from-cut-off-node` | Only the first replica that answered was asked. | All three are polled, and the highest revision wins. | `first_replica_is_behind` |
+| `signals/map-centre-ahead-of-results` | The map has the newest site's centre, which results get only with their next epoch. | The map is projected with the centre of the newest result. | `together_with_the_results` |
+| `signals/moved-centre-keeps-old-zones` | Default names depend on the centre, so a survey made two collide, and the adapter kept its old projection. | Colliding default names of a saved map get a number. A map that is invalid for another reason makes every detector call. | `unnamed_crosswalks` |
+| `signals/old-saved-map-displaces-standby` | Any accepted write gave the primary the lease, also without results. | See below. | `primary_without_results` |
+
+**The centre.** The MQTT bridge asks for the centres of every frame, but a token that is limited to one intersection cannot use that route, and an unanswered request would hold up calls. The adapter instead reads
+the layout of its newest frame, and only while that differs from the map's. A move can thus be followed up to 3 s late, like any change of the map.
+
+**The handover.** A primary without outcomes for 1 s reports no lease to a standby that has had one within 0.3 s. It keeps writing until that standby reports that the controller accepts its writes, so a standby
+that cannot reach the controller silences nobody. The two times differ so that an outage of the whole site hands nothing over.
+
+**Cost.** Three requests for the map instead of one, every 3 s. The pair's protocol is version 3, so both adapters must be upgraded together.

@@ -1,0 +1,115 @@
+"""The adapter uses the newest map of any replica, around the centre of the results."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from polefuse.adapters import map_follower
+from polefuse.adapters.controller_file import ControllerSettings
+from polefuse.config.geography import LocalProjection
+from polefuse.config.topology import LayoutPeriod
+from polefuse.maps.documents import IntersectionDocument, MapContext
+from tests.support.maps import CENTRE, build_feature, build_rectangle, build_south_approach
+from tests.support.server.peer_links import wait_until
+
+ZONE = build_feature("detector", build_rectangle(0, -30, 7, -10), detector=1)
+
+
+def move_centre(x_m, y_m):
+    position = LocalProjection(CENTRE.latitude, CENTRE.longitude).unproject_position(x_m, y_m)
+    return replace(CENTRE, latitude=position[0], longitude=position[1])
+
+
+class Site:
+    """Three replicas. A result's frame is 1 once it has result_centres[1]."""
+
+    def __init__(self):
+        self.documents, self.result_centres, self.maps = {}, [CENTRE], []
+
+    def save_map(self, revision, features, centre=CENTRE, urls="abc"):
+        context = MapContext(0, "", centre.latitude, centre.longitude, 40, revision, str(features))
+        document = IntersectionDocument(version=1, polefuse=context, features=features)
+        self.documents |= dict.fromkeys(urls, msgspec.json.encode(document))
+
+    async def find_replicas(self, intersection):
+        return list("abc")
+
+    async def fetch_hedged(self, urls, path):
+        if path.endswith("/map"):
+            return self.documents[urls[0]]
+        centre = self.result_centres[int(path.rpartition("/")[2])]
+        return msgspec.json.encode(LayoutPeriod(0, 1, centre))
+
+    def get_zone_corner_m(self):
+        return pytest.approx(self.maps[-1].zones[0].polygon.bounds[:2], abs=0.05)
+
+
+@contextlib.asynccontextmanager
+async def follow_site(site):
+    follower = map_follower.MapFollower(
+        ControllerSettings(0, "cabinet", "private"), lambda item, _: site.maps.append(item), print
+    )
+    follower.result_frame, client = 0, SimpleNamespace(connection=site)
+    tasks = [
+        asyncio.create_task(item(client, 0))
+        for item in (follower.follow_map, follower.follow_centre)
+    ]
+    await wait_until(lambda: site.maps and follower._result_centre)
+    yield follower
+    assert not any(task.done() for task in tasks)
+
+
+@pytest.fixture(autouse=True)
+def poll_quickly(monkeypatch):
+    monkeypatch.setattr(map_follower, "_POLL_INTERVAL_S", 0.01)
+    monkeypatch.setattr(map_follower, "_CENTRE_INTERVAL_S", 0.01)
+
+
+def test_map_arrives_while_the_first_replica_is_behind():
+    async def add_zone():
+        (site := Site()).save_map(1, [])
+        async with follow_site(site):
+            site.save_map(2, [ZONE], urls="bc")
+            await wait_until(lambda: site.maps[-1].zones)
+
+    asyncio.run(add_zone())
+
+
+def test_zones_get_a_moved_centre_together_with_the_results():
+    async def move_intersection():
+        (site := Site()).save_map(1, [ZONE])
+        async with follow_site(site) as follower:
+            site.save_map(2, [ZONE], move_centre(5, 5))
+            await wait_until(lambda: len(site.maps) > 1)
+            assert site.get_zone_corner_m() == (0, -30)
+            site.result_centres.append(move_centre(5, 5))
+            follower.result_frame = 1
+            await wait_until(lambda: site.get_zone_corner_m() == (-5, -35))
+
+    asyncio.run(move_intersection())
+
+
+@pytest.mark.parametrize(("y_m", "is_valid"), [(5, True), (-150, False)])
+def test_survey_keeps_unnamed_crosswalks_valid_and_an_invalid_map_fails_safe(y_m, is_valid):
+    features = [
+        ZONE,
+        *build_south_approach(),
+        build_feature("crosswalk", build_rectangle(-7, -9, 7, -6)),
+        build_feature("crosswalk", build_rectangle(6, -7, 9, 7)),
+    ]
+
+    async def move_intersection():
+        (site := Site()).save_map(1, features)
+        async with follow_site(site) as follower:
+            site.result_centres.append(centre := move_centre(5, y_m))
+            site.save_map(2, features, centre)
+            follower.result_frame = 1
+            await wait_until(lambda: follower._result_centre.latitude == centre.latitude)
+            assert follower.is_valid == is_valid
+            assert not is_valid or site.get_zone_corner_m() == (-5, -35)
+
+    asyncio.run(move_intersection())
