@@ -14,8 +14,9 @@ from polefuse.server.runtime.node_context import NodeContext
 _WRITE_INTERVAL_NS: Final = 2 * FRAME_PERIOD_NS
 # Killed processes hold the lock for up to this long while their memory is freed.
 _EXIT_DURATION_NS: Final = SECOND_NS // 2
-# A ready replica sets the time every second, and a node polls its peers every 3 s.
-_CONFIRMATION_LIFETIME_NS: Final = 10 * SECOND_NS
+_REPLICA_TIME_LIFETIME_NS: Final = 10 * SECOND_NS  # A ready replica sets it every second.
+# A wall clock that is this near to the end of the previous run is wrong by no more.
+_MAX_RESTART_NS: Final = 600 * SECOND_NS
 _MAX_CLOCK_ERROR_NS: Final = SECOND_NS
 
 
@@ -28,7 +29,9 @@ def initialize_group_time(context: NodeContext) -> None:
     """Start from the wall clock or, since that may be slow, from the end of the previous run."""
     group_ns = context.environment.read_wall_ns()
     with contextlib.suppress(OSError, ValueError):
-        group_ns = max(group_ns, context.data_directory.read_run_end().frame * FRAME_PERIOD_NS)
+        end_ns = context.data_directory.read_run_end().frame * FRAME_PERIOD_NS
+        context.is_time_confirmed.value = abs(group_ns - end_ns) < _MAX_RESTART_NS
+        group_ns = max(group_ns, end_ns)
     context.group_offset_ns.value = group_ns - time.monotonic_ns()
 
 
@@ -36,11 +39,11 @@ def update_group_time(context: NodeContext, group_ns: int, is_ready: bool) -> No
     """Follow a replica's group_ns. Only a ready one sets the time back, which could hide a gap."""
     now_ns, step_ns = time.monotonic_ns(), group_ns - read_group_ns(context)
     if not is_ready and step_ns > _MAX_CLOCK_ERROR_NS:
-        context.replica_clock_ns.value = context.peer_clock_ns.value = 0
+        context.replica_clock_ns.value = context.is_time_confirmed.value = 0
     if is_ready or step_ns > 0:
         context.group_offset_ns.value = group_ns - now_ns
     if is_ready:
-        context.replica_clock_ns.value = now_ns
+        context.replica_clock_ns.value, context.is_time_confirmed.value = now_ns, 1
 
 
 def adopt_peer_time(context: NodeContext, group_ns: int, request_ns: int) -> None:
@@ -48,21 +51,13 @@ def adopt_peer_time(context: NodeContext, group_ns: int, request_ns: int) -> Non
     now_ns = time.monotonic_ns()
     if not has_replica_time(context) and now_ns - request_ns < _MAX_CLOCK_ERROR_NS:
         context.group_offset_ns.value = group_ns - now_ns
-        context.peer_clock_ns.value = now_ns
+        context.is_time_confirmed.value = 1
 
 
 def has_replica_time(context: NodeContext) -> bool:
     """Return whether read_group_ns follows a ready replica of this node."""
-    return _is_recent(context.replica_clock_ns.value)
-
-
-def is_group_time_confirmed(context: NodeContext) -> bool:
-    """Return whether read_group_ns rests on more than this node's own clock."""
-    return has_replica_time(context) or _is_recent(context.peer_clock_ns.value)
-
-
-def _is_recent(monotonic_ns: int) -> bool:
-    return monotonic_ns > 0 and time.monotonic_ns() - monotonic_ns < _CONFIRMATION_LIFETIME_NS
+    update_ns = context.replica_clock_ns.value
+    return update_ns > 0 and time.monotonic_ns() - update_ns < _REPLICA_TIME_LIFETIME_NS
 
 
 def record_run_end(context: NodeContext, end_ns: int, is_final: bool = False) -> None:

@@ -40,9 +40,10 @@ class NodeContext:
     fetch_lease_expiry_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
     # The group clock minus the monotonic clock, as run_record estimates it.
     group_offset_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
-    # The monotonic times at which a ready replica, and a peer, last set group_offset_ns, or 0.
+    # The monotonic time at which a ready replica last set group_offset_ns, or 0.
     replica_clock_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
-    peer_clock_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
+    # 1 if group_offset_ns rests on more than this node's own wall clock.
+    is_time_confirmed: ctypes.c_int64 = field(default_factory=_create_shared_integer)
     # The group time that a worker has last begun to write to the run record.
     recorded_end_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
 

@@ -41,7 +41,6 @@ from polefuse.server.disk.departed_replicas import DepartedReplicas
 from polefuse.server.disk.generations import claim_sector_directory
 from polefuse.server.disk.run_record import (
     has_replica_time,
-    is_group_time_confirmed,
     read_group_ns,
     start_run_recorder,
     update_group_time,
@@ -120,7 +119,7 @@ class _Worker:
         self._authorizer = Authorizer(
             identities.verify_proof,
             lambda: read_group_ns(context) / SECOND_NS,
-            lambda: is_group_time_confirmed(context),
+            lambda: bool(context.is_time_confirmed.value),
         )
         self._throttle = BackgroundThrottle(load, lambda: load.connection_share)
         self._read_throttle = BackgroundThrottle(load, lambda: load.read_share)
