@@ -8,4 +8,4 @@
 
 **Test.** `test_site_whose_clocks_were_ahead_deletes_nothing_and_is_archived_after_a_restore` in `tests/archive/test_follower.py`.
 
-**Cost.** After an outage, tracks are kept longer by its duration. They take no more space.
+**Cost.** After an outage, tracks are kept longer by its duration. They take no more space. A restore with clocks that are behind also moves units to `superseded/`, from where they must be copied back by hand.

@@ -53,6 +53,13 @@ def test_object_that_another_archiver_has_just_written_is_kept(bucket, store, pr
     assert (is_written, bucket.objects) == (False, {"site/a": b"first"})
 
 
+def test_clock_that_differs_from_the_servers_stops_no_upload(bucket, store):
+    for name, offset_s in (("a", 86400), ("b", -86400)):
+        bucket.clock_offset_s = offset_s
+        store.create_file(name, b"content")
+    assert list(bucket.objects) == ["site/a", "site/b"]
+
+
 def test_object_that_is_deleted_while_it_is_read_is_missing(bucket, store):
     bucket.objects["site/a"] = b"content"
     bucket.get_fault = lambda method, key: bucket.objects.clear() if method == "GET" else None

@@ -61,6 +61,8 @@ class S3Connection:
         import boto3  # Queries do not need it, and it takes 0.2 s to load.
         from botocore.config import Config
 
+        from polefuse.archive.s3_signing import use_server_time
+
         if (endpoint := self._options["endpoint_override"]) and "://" not in endpoint:
             endpoint = f"{self._options.get('scheme', 'https')}://{endpoint}"
         config = Config(
@@ -71,9 +73,11 @@ class S3Connection:
             # Every S3 server verifies Content-MD5, but not all accept trailing checksums.
             request_checksum_calculation="when_required",
         )
-        return boto3.Session().client(
+        client = boto3.Session().client(
             "s3", self.file_system.region or None, endpoint_url=endpoint or None, config=config
         )
+        use_server_time(client)
+        return client
 
     @contextlib.contextmanager
     def _convert_errors(self, full_path: str) -> Iterator[dict[str, str]]:

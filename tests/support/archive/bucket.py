@@ -5,6 +5,8 @@ import hashlib
 import http.server
 import re
 import threading
+import time
+from datetime import datetime
 from urllib.parse import unquote, urlsplit
 
 from tests.support.archive.site import S3_ENVIRONMENT
@@ -18,6 +20,9 @@ class _BucketHandler(http.server.BaseHTTPRequestHandler):
         if status := self.server.get_fault(self.command, key):
             return status, b""
         if self.command == "PUT":
+            signing_time = datetime.fromisoformat(self.headers["X-Amz-Date"])
+            if abs(signing_time.timestamp() - time.time() - self.server.clock_offset_s) > 900:
+                return 403, b"<Error><Code>RequestTimeTooSkewed</Code></Error>"
             expected_tag = self.headers.get("If-Match", self._get_tag(key))
             is_refused = key in objects and "If-None-Match" in self.headers
             if is_refused or expected_tag != self._get_tag(key):
@@ -46,6 +51,9 @@ class _BucketHandler(http.server.BaseHTTPRequestHandler):
 
     do_GET = do_HEAD = do_PUT = do_POST = handle_request  # noqa: N815
 
+    def date_time_string(self, timestamp=None):
+        return super().date_time_string(time.time() + self.server.clock_offset_s)
+
     def log_message(self, *_):
         pass
 
@@ -55,6 +63,7 @@ def serve_bucket(monkeypatch):
     """Provide a server with objects, by key. Its get_fault(method, key) may return a status."""
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), _BucketHandler) as server:
         server.objects, server.get_fault = {}, lambda method, key: None
+        server.clock_offset_s = 0
         endpoint = f"http://127.0.0.1:{server.server_port}"
         for name, value in (S3_ENVIRONMENT | {"AWS_ENDPOINT_URL_S3": endpoint}).items():
             monkeypatch.setenv(name, value)
