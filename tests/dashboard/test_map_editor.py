@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 
 import pytest
 
@@ -99,6 +100,60 @@ def test_invalid_or_overtaken_map_is_refused_and_stays_in_the_editor(page, clust
     save_map(page, cluster, "has changed since it was read")
     expect(page.locator("#feature-list button")).to_have_count(3)
     assert len(read_map(cluster).ignored_areas) == 1
+
+
+def draw_zone(page, east_m):
+    draw_feature(page, "detector", build_rectangle(east_m, 20, east_m + 4, 25)[:4])
+
+
+def test_save_passes_a_node_that_is_paused_while_it_has_the_request(page, cluster):
+    def pause_node(route):
+        cluster.signal_node(0, signal.SIGSTOP)
+        page.unroute("**/healthz")
+        route.continue_()
+
+    open_editor(page, cluster)
+    draw_zone(page, 0)
+    page.route(
+        "**/healthz", lambda x: x.continue_() if x.request.url.startswith(url) else x.abort()
+    )
+    url = cluster.urls[0]
+    page.route(f"{url}/**/map?*", pause_node, times=1)
+    try:
+        save_map(page, cluster, "Saved as revision")
+    finally:
+        cluster.signal_node(0, signal.SIGCONT)
+    assert len(read_map(cluster).zones) == 1
+
+
+def test_save_without_an_answer_is_unknown_and_no_conflict_for_the_next(page, cluster):
+    def drop_answer(route):
+        route.fetch()
+        route.abort()
+
+    open_editor(page, cluster)
+    draw_zone(page, 0)
+    page.route("**/map?*", drop_answer)
+    save_map(page, cluster, "may or may not be saved")
+    page.unroute("**/map?*")
+    draw_zone(page, 10)
+    save_map(page, cluster, "Saved as revision")
+    assert len(read_map(cluster).zones) == 2
+
+
+def test_editor_asks_before_a_phase_loses_its_last_zone(page, cluster):
+    open_editor(page, cluster)
+    draw_zone(page, 0)
+    page.locator("[name=phase]").fill("4")
+    save_map(page, cluster, "Saved as revision")
+    page.locator("#delete-feature").click()
+    draw_zone(page, 10)
+    page.once("dialog", lambda dialog: dialog.dismiss())
+    save_map(page, cluster, "Saving failed: this removes the last vehicle zone of phase 4")
+    assert read_map(cluster).zones[0].phase == 4
+    page.once("dialog", lambda dialog: dialog.accept())
+    save_map(page, cluster, "Saved as revision")
+    assert read_map(cluster).zones[0].phase is None
 
 
 def test_proposal_is_a_valid_map(cluster, tmp_path):

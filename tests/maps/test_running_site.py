@@ -1,12 +1,24 @@
 """The map on real nodes: commands, the API, a node that was down, and a restore."""
 
+import contextlib
+import http.client
 import json
+import os
 import shutil
+import signal
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from polefuse.config.site_file import parse_site
 from polefuse.maps.documents import get_map_path
-from tests.support.maps import build_south_approach, format_collection
+from tests.support.maps import (
+    build_feature,
+    build_rectangle,
+    build_south_approach,
+    format_collection,
+)
 from tests.support.process_cluster import Cluster, wait_until
 from tests.support.sites import build_intersection
 
@@ -33,9 +45,9 @@ def get_names(cluster, *arguments):
     return parse_names(cluster.run_command("map", "get", *arguments).stdout)
 
 
-def put_map(cluster, key, text, role="admin", **headers):
+def put_map(cluster, key, text, role="admin", query="", **headers):
     headers["Authorization"] = f"Bearer {cluster.directory.load_token(role)}"
-    url, path = cluster.site.nodes[0].get_api_url(), f"/v1/intersections/{key}/map"
+    url, path = cluster.site.nodes[0].get_api_url(), f"/v1/intersections/{key}/map{query}"
     status, body = cluster.fetch(url, path, headers, "PUT", text.encode())
     return status, json.loads(body)
 
@@ -47,7 +59,7 @@ def cluster(tmp_path_factory):
 
 
 def test_commands_replace_only_the_intersections_of_the_file(cluster):
-    set_map(cluster, {0: "a", 1: "b", 2: "=Straße"}, "--replace-all")
+    set_map(cluster, {0: "a", 1: "b", 2: "=Straße"}, "--replace-all", "--yes")
     set_map(cluster, {1: "c"})
     revision = cluster.site.revision
     set_map(cluster, {1: "c"})
@@ -57,12 +69,12 @@ def test_commands_replace_only_the_intersections_of_the_file(cluster):
     assert get_names(cluster, "Crossing 1") == {1: "c"}
     cluster.run_command("map", "clear", "Crossing 0", "--yes")
     assert get_names(cluster) == {1: "c", 2: "=Straße"}
-    set_map(cluster, {}, "--replace-all")
+    set_map(cluster, {}, "--replace-all", "--yes")
     assert get_names(cluster) == {} and not cluster.site.map_hashes
 
 
 def test_saving_needs_an_admin_token_a_valid_map_and_the_current_tag(cluster):
-    set_map(cluster, {0: "a", 1: "b"}, "--replace-all")
+    set_map(cluster, {0: "a", 1: "b"}, "--replace-all", "--yes")
     document = json.loads(cluster.fetch(cluster.get_urls()[1], "/v1/intersections/0/map")[1])
     assert document["polefuse"]["latitude"] == build_intersection(0).latitude
     condition, text = {"If-Match": f'"{document["polefuse"]["tag"]}"'}, format_map({0: "c"})
@@ -71,10 +83,98 @@ def test_saving_needs_an_admin_token_a_valid_map_and_the_current_tag(cluster):
     assert status == 400 and "belongs to intersection 0" in body["error"]
     status, body = put_map(cluster, 0, text, **condition)
     assert (status, body["site_revision"]) == (200, cluster.site.revision + 1)
+    assert put_map(cluster, 0, text, **condition) == (200, body)
     assert put_map(cluster, 0, format_map({0: "d"}), **condition)[0] == 412
     assert get_names(cluster) == {0: "c", 1: "b"}
     cluster.run_command("site", "pull")
     assert get_map_path(cluster.directory.path, cluster.site.map_hashes[0][1]).exists()
+
+
+def test_exported_file_replaces_no_later_save(cluster, tmp_path):
+    def save_edit(old_name, new_name, *options, expected_status=0):
+        path.write_text(path.read_text().replace(f'"{old_name}"', f'"{new_name}"'))
+        return cluster.run_command("map", "set", path, *options, expected_status=expected_status)
+
+    set_map(cluster, {0: "a", 1: "b"}, "--replace-all", "--yes")
+    cluster.run_command("map", "get", "--output", path := tmp_path / "export.geojson")
+    assert put_map(cluster, 1, format_map({1: "later"}))[0] == 200
+    assert "[1] keep their later maps" in save_edit("a", "c").stderr
+    save_edit("c", "d")  # The file's own save is no conflict.
+    assert "intersections [1] have changed" in save_edit("b", "e", expected_status=2).stderr
+    assert get_names(cluster) == {0: "d", 1: "later"}
+    save_edit("e", "f", "--force")
+    assert get_names(cluster) == {0: "d", 1: "f"}
+    assert b"polefuse_base" not in cluster.fetch_saved(cluster.get_urls()[0], "/v1/map")
+
+
+def test_removals_are_named_and_need_a_confirmation(cluster, tmp_path):
+    centre, path = build_intersection(0), tmp_path / "map.geojson"
+    approach = build_south_approach(centre, phase=4, priority_strategy=2)
+    zone = build_feature("detector", build_rectangle(1, -25, 4, -18), centre, detector=7)
+    assert put_map(cluster, 0, full_text := format_collection([*approach, zone]))[0] == 200
+    for text, options, expected in (
+        (format_collection([]), ("--intersection", 0), "the files have no features"),
+        (format_collection(approach), (), "loses: the last vehicle zone of phase 4, detector 7\n"),
+        (format_map({0: "a"}), (), "priority_strategy 2 of approach"),
+        (format_map({1: "a"}), ("--replace-all",), "Intersection 0 (Crossing 0) loses"),
+    ):
+        path.write_text(text)
+        assert (
+            expected in cluster.run_command("map", "set", path, *options, expected_status=2).stderr
+        )
+    assert put_map(cluster, 0, format_collection(approach), query="?keep_phases=true")[0] == 409
+    assert len(json.loads(cluster.run_command("map", "get", 0).stdout)["features"]) == 3
+    assert put_map(cluster, 0, full_text, query="?keep_phases=true")[0] == 200
+
+
+def test_site_commands_name_the_map_and_the_edits_that_they_discard(cluster):
+    set_map(cluster, {0: "a"}, "--replace-all", "--yes")
+    assert put_map(cluster, 0, format_map({0: "later"}))[0] == 200
+    message = cluster.run_command("site", "apply", "--force", expected_status=2).stderr
+    assert "Intersections [0] get the maps of an earlier site file" in message
+    assert "edits" not in cluster.run_command("site", "pull").stderr
+    for index, command in enumerate([("site", "pull"), ("map", "clear", 1, "--yes")]):
+        cluster.directory.save_site(edited := replace(cluster.site, retention_days=77.0 + index))
+        assert put_map(cluster, 0, format_map({0: f"later {index}"}))[0] == 200
+        assert f"retention_days = {77.0 + index}" in cluster.run_command(*command).stderr
+        copies = cluster.directory.path.glob("site-edited-*.toml")
+        assert edited in [parse_site(path.read_text()) for path in copies]
+    assert get_names(cluster) == {0: "later 1"}
+
+
+def list_save_inputs(worker_pid):
+    """Return the pipe from which each of the worker's saving processes reads."""
+    names = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            is_child = f"\nPPid:\t{worker_pid}\n" in (path / "status").read_text()
+            if is_child and b"map_request" in (path / "cmdline").read_bytes():
+                names.append((path / "fd/0").readlink())
+    return names
+
+
+def test_request_of_a_disconnected_client_is_not_saved(cluster):
+    set_map(cluster, {0: "a", 1: "b"}, "--replace-all", "--yes")
+    # While the other voters are paused, no request can reach its proposal.
+    pids = [cluster.fetch_status(name)["workers"][0]["pid"] for name in ("n1", "n2")]
+    node = cluster.site.nodes[0]
+    worker_pid = cluster.fetch_status("n0")["workers"][0]["pid"]
+
+    headers = {"Authorization": f"Bearer {cluster.directory.load_token('admin')}"}
+    with contextlib.ExitStack() as stack:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+            stack.callback(os.kill, pid, signal.SIGCONT)
+        connection = http.client.HTTPConnection(node.host, node.port)
+        connection.request("PUT", "/v1/intersections/0/map", format_map({0: "abandoned"}), headers)
+        [input_name] = wait_until(lambda: list_save_inputs(worker_pid))
+        connection.close()
+        descriptors = Path(f"/proc/{worker_pid}/fd")
+        wait_until(lambda: input_name not in map(Path.readlink, descriptors.iterdir()))
+    cluster.wait_until_ready()
+    assert put_map(cluster, 1, format_map({1: "c"}))[0] == 200
+    assert not list_save_inputs(worker_pid)
+    assert get_names(cluster) == {0: "a", 1: "c"}
 
 
 def test_limited_token_reads_only_its_intersections(cluster):
@@ -89,7 +189,7 @@ def test_limited_token_reads_only_its_intersections(cluster):
 
 def test_node_fetches_a_missed_map_and_replaces_a_damaged_one(cluster):
     cluster.kill_node("n2")
-    set_map(cluster, {3: "missed"}, "--replace-all")
+    set_map(cluster, {3: "missed"}, "--replace-all", "--yes")
     cluster.start_node("n2")
     path = get_map_path(cluster.path / "n2", cluster.site.map_hashes[0][1])
     shutil.rmtree(cluster.directory.path / "maps")

@@ -1,12 +1,22 @@
 """Compares a site directory with the running site, before a command relies on it or rewrites it."""
 
+import shutil
+from collections import Counter
 from collections.abc import Callable, Iterable
+from typing import Final
 
 from polefuse.admin.connection import ABANDONED_REMEDY, SiteConnection
-from polefuse.config.revisions import compute_checksum, has_abandoned
+from polefuse.config.revisions import (
+    compute_checksum,
+    has_abandoned,
+    hash_content,
+    index_lineage,
+)
 from polefuse.config.site import Intersection, Pole, Sector, Site
-from polefuse.config.site_file import SiteHeader
+from polefuse.config.site_file import SiteHeader, format_site
 from polefuse.errors import InputError
+
+_MAX_LISTED_LINE_COUNT: Final = 20
 
 
 def is_unknown_revision(running: Site, header: SiteHeader) -> bool:
@@ -50,11 +60,41 @@ def has_diverged_site_file(connection: SiteConnection) -> bool:
     return is_comparable and local.lineage[-1:] != running.lineage[-1:]
 
 
+def describe_discarded_lines(discarded: Site, kept: Site) -> str:
+    """Return the lines of the site file of discarded that the one of kept lacks, indented."""
+    lines = Counter(format_site(discarded).splitlines()) - Counter(format_site(kept).splitlines())
+    texts = [line.strip() for line in lines if not line.startswith(("revision ", "lineage ", "#"))]
+    if (count := len(texts) - _MAX_LISTED_LINE_COUNT) > 0:
+        texts[_MAX_LISTED_LINE_COUNT:] = [f"and {count} more"]
+    return "".join(f"\n  {text}" for text in texts if text)
+
+
+def copy_edited_site_file(connection: SiteConnection) -> None:
+    """Keep a copy of the site file, and name its edits, if it is no revision of the site."""
+    path, running = connection.directory.site_path, connection.site
+    try:
+        local = connection.directory.load_site()
+    except InputError:
+        details = ""
+    else:
+        checksum = compute_checksum(local)
+        # Version 0.2.0 and earlier kept only the newest checksums.
+        if index_lineage(running).get(local.revision, checksum) == checksum:
+            return
+        details = describe_discarded_lines(local, running)
+    copy_path = path.with_stem(f"{path.stem}-edited-{hash_content(path.read_bytes())}")
+    shutil.copy(path, copy_path)
+    connection.report(f"The edits in {path} are not applied. It is kept as {copy_path}{details}")
+
+
 def require_no_local_edits(connection: SiteConnection) -> None:
     """Raise InputError if rewriting the site file would discard an edit."""
     require_no_later_revision(connection)
     local, running, path = connection.local_site, connection.site, connection.directory.site_path
-    if local.revision < running.revision or compute_checksum(local) == compute_checksum(running):
+    if local.revision < running.revision:
+        copy_edited_site_file(connection)
+        return
+    if compute_checksum(local) == compute_checksum(running):
         return
     if has_diverged_site_file(connection):
         raise InputError(

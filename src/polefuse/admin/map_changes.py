@@ -31,24 +31,29 @@ def change_map(
     arrays: Mapping[int, bytes],
     *,
     replaces_all: bool = False,
-    expected_tag: str | None = None,
+    expected_tags: Mapping[int, str] = {},
     save_content: Callable[[bytes], None] = lambda _: None,
+    verify_change: Callable[[Mapping[int, bytes]], None] = lambda _: None,
 ) -> None:
     """Replace the features of some intersections in one revision. arrays is by their IDs.
 
-    With replaces_all, the other intersections lose theirs. With expected_tag, the replaced features
-    must have that tag. save_content gets each new file before the revision is proposed.
+    With replaces_all, the other intersections lose theirs, and no map may change meanwhile. Other
+    features than those of arrays are replaced only if they have their tag in expected_tags.
+    Before each proposal, save_content gets each new file, and verify_change the current arrays.
     """
+    initial_hashes = connection.site.map_hashes
     for _ in range(_MAX_ATTEMPT_COUNT):
         view, site = connection.fetch_view(), connection.site
         connection.require_data_volume(view)
         connection.require_quorum(view)
         transfers = MapTransfers(connection.directory, connection.client, site, view.statuses)
-        hashes = {} if replaces_all else dict(site.map_hashes)
+        hashes, current = {} if replaces_all else dict(site.map_hashes), {}
         for sector, replaced in _group_by_sector(site, arrays).items():
             previous = transfers.load_arrays(sector, hashes.pop(sector, None))
-            for key in replaced if expected_tag else ():
-                if compute_map_hash(previous.get(key, NO_FEATURES)) != expected_tag:
+            for key, array in replaced.items() if not replaces_all else ():
+                current[key] = previous.get(key, NO_FEATURES)
+                tag = compute_map_hash(current[key])
+                if current[key] != array and expected_tags.get(key, tag) != tag:
                     raise StaleMapError(
                         f"the map of intersection {key} has changed since it was read, so nothing "
                         "was changed; read it again"
@@ -61,11 +66,14 @@ def change_map(
                 save_content(content)
                 transfers.upload_content(sector, content)
         target = replace(site, map_hashes=tuple(sorted(hashes.items())))
+        if replaces_all and site.map_hashes not in (initial_hashes, target.map_hashes):
+            raise StaleMapError("the map has changed meanwhile, so nothing was changed")
         target = derive_approaches(site, target, transfers.load_arrays)
         if target == site:  # A round must still rule out a later revision.
             if not connection.settle_interrupted_change(is_required=True):
                 return
             continue
+        verify_change(current)
         try:
             successor = Configuration(seal_revision(target, site), connection.access)
             connection.commit_configuration(successor, view)

@@ -3,8 +3,10 @@
 A worker has no time to validate geometry or to decode the whole site between its frames.
 """
 
+import select
 import sys
 import tempfile
+from collections.abc import Callable, Mapping
 from http import HTTPStatus
 from pathlib import Path
 
@@ -19,6 +21,7 @@ from polefuse.config.site_file import SiteHeader
 from polefuse.errors import InputError
 from polefuse.maps.documents import compute_map_hash
 from polefuse.maps.geojson import MapReader
+from polefuse.maps.removals import describe_unserved_phases
 from polefuse.node_api.map_requests import MapReply, MapRequest, SavedMap
 
 
@@ -37,31 +40,63 @@ class _RequestDirectory(SiteDirectory):
         return self._request.token
 
 
-def _save_map(directory: SiteDirectory, request: MapRequest) -> SavedMap:
-    connection = SiteConnection(directory, lambda _: None)
-    site = connection.site
-    intersection = site.get_intersection(f"id:{request.intersection}")
-    reader = MapReader(site.iterate_intersections(), intersection, site.range_m)
-    reader.add_text("the map", request.text)
-    change = reader.build_change()
-    change_map(connection, change.arrays, expected_tag=request.expected_tag)
-    tag = compute_map_hash(change.arrays[intersection.id])
-    return SavedMap(connection.site.revision, tag, sorted(change.unused_keys))
+class _UnservedPhaseError(InputError):
+    """The features leave a phase without a zone, and the request does not allow that."""
 
 
-def execute_request(request: MapRequest) -> MapReply:
-    """Validate and save the map in request."""
+class _MapSave:
+    """is_cancelled returns whether the client no longer waits for the answer to request."""
+
+    def __init__(self, request: MapRequest, is_cancelled: Callable[[], bool]) -> None:
+        self.is_proposed = False
+        self._request, self._is_cancelled = request, is_cancelled
+
+    def save_map(self, directory: SiteDirectory) -> SavedMap:
+        request, connection = self._request, SiteConnection(directory, lambda _: None)
+        site, key = connection.site, request.intersection
+        intersection = site.get_intersection(f"id:{key}")
+        reader = MapReader(site.iterate_intersections(), intersection, site.range_m)
+        reader.add_text("the map", request.text)
+        arrays, unused_keys = reader.build_change()
+
+        def verify_change(current: Mapping[int, bytes]) -> None:
+            if request.keeps_phases and (
+                phrases := describe_unserved_phases(intersection, current[key], arrays[key])
+            ):
+                raise _UnservedPhaseError(f"this removes {', '.join(phrases)}")
+            if self._is_cancelled():
+                raise ClusterError("the request was cancelled")
+            self.is_proposed = True
+
+        tags = {} if request.expected_tag is None else {key: request.expected_tag}
+        change_map(connection, arrays, expected_tags=tags, verify_change=verify_change)
+        return SavedMap(
+            connection.site.revision, compute_map_hash(arrays[key]), sorted(unused_keys)
+        )
+
+
+def execute_request(request: MapRequest, is_cancelled: Callable[[], bool]) -> MapReply:
+    """Validate and save the map in request. Nothing is proposed once is_cancelled returns True."""
+    save = _MapSave(request, is_cancelled)
     try:
         with tempfile.TemporaryDirectory() as path:
-            return MapReply(saved=_save_map(_RequestDirectory(Path(path), request), request))
+            return MapReply(saved=save.save_map(_RequestDirectory(Path(path), request)))
     except StaleMapError as error:
         return MapReply(HTTPStatus.PRECONDITION_FAILED, str(error))
+    except _UnservedPhaseError as error:
+        return MapReply(HTTPStatus.CONFLICT, str(error))
     except InputError as error:
         return MapReply(HTTPStatus.BAD_REQUEST, str(error))
     except (ClusterError, OSError) as error:
-        return MapReply(HTTPStatus.SERVICE_UNAVAILABLE, str(error))
+        return MapReply(HTTPStatus.SERVICE_UNAVAILABLE, str(error), None, save.is_proposed)
+
+
+def _has_input_ended() -> bool:
+    return bool(select.select([sys.stdin], [], [], 0)[0])
 
 
 if __name__ == "__main__":
-    reply = execute_request(msgspec.json.decode(sys.stdin.buffer.read(), type=MapRequest))
-    sys.stdout.buffer.write(msgspec.json.encode(reply))
+    line = sys.stdin.buffer.readline()
+    if line.endswith(b"\n"):
+        reply = execute_request(msgspec.json.decode(line, type=MapRequest), _has_input_ended)
+        sys.stdout.buffer.write(msgspec.json.encode(reply))

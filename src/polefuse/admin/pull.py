@@ -7,7 +7,11 @@ from collections.abc import Iterator
 from polefuse.admin.cluster_client import ClusterError
 from polefuse.admin.cluster_view import ClusterView
 from polefuse.admin.connection import SiteConnection
-from polefuse.admin.directory_checks import is_unknown_revision, require_no_later_revision
+from polefuse.admin.directory_checks import (
+    copy_edited_site_file,
+    is_unknown_revision,
+    require_no_later_revision,
+)
 from polefuse.admin.directory_updates import save_bundle_archive, save_configuration
 from polefuse.admin.histories import (
     HistoryOperator,
@@ -89,6 +93,7 @@ def pull_configuration(connection: SiteConnection) -> None:
         connection.report("The nodes' data directories are empty, so they may lack later changes")
     require_no_later_revision(connection)
     view = connection.fetch_view()
+    copy_edited_site_file(connection)
     save_directory(connection)
     remove_initial_markers(directory, view.statuses.values())
     if sectors := list_interrupted_sectors(directory, connection.site):

@@ -3,6 +3,8 @@
 import asyncio
 import sys
 from collections import Counter, defaultdict
+from collections.abc import Collection
+from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated
 
@@ -10,11 +12,18 @@ import typer
 
 from polefuse.admin.connection import SiteConnection
 from polefuse.admin.map_changes import change_map
+from polefuse.admin.map_edits import (
+    FileSaves,
+    describe_map_removals,
+    find_outdated_maps,
+    load_site_arrays,
+)
 from polefuse.admin.map_transfers import MapTransfers
 from polefuse.admin.pull import report_as_applied, save_directory
 from polefuse.cli import admin_options, client_options
 from polefuse.cli.admin_options import edit_running_site, report_progress, require_confirmation
 from polefuse.client import Client
+from polefuse.client.connection import RequestError
 from polefuse.client.maps import fetch_intersection_document, fetch_site_map
 from polefuse.client.names import fetch_intersection_names
 from polefuse.config.files import replace_file
@@ -22,6 +31,7 @@ from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.maps import documents
+from polefuse.maps.base_tags import UNKNOWN_SITE, add_base_tags, parse_base_tags
 from polefuse.maps.geojson import MapReader, parse_site_map
 from polefuse.maps.proposals import propose_features
 
@@ -36,6 +46,7 @@ IntersectionOption = Annotated[
     str | None,
     typer.Option("--intersection", help="ID or name of the intersection of all features."),
 ]
+ConfirmationOption = Annotated[bool, typer.Option("--yes", help="Do not ask before removals.")]
 OutputOption = Annotated[
     Path | None, typer.Option("--output", help="A new file.", show_default="standard output")
 ]
@@ -52,7 +63,10 @@ def _read_text(path: Path) -> str:
         ) from None
 
 
-def _read_files(site: Site, paths: list[Path], intersection: str | None) -> dict[int, bytes]:
+def _read_files(
+    site: Site, paths: list[Path], intersection: str | None
+) -> tuple[dict[int, bytes], dict[int, set[str]]]:
+    """Return by intersection ID the encoded features, and the tags of their base maps."""
     only_intersection = None if intersection is None else site.get_intersection(intersection)
     reader = MapReader(site.iterate_intersections(), only_intersection, site.range_m)
     for path in paths:
@@ -60,12 +74,37 @@ def _read_files(site: Site, paths: list[Path], intersection: str | None) -> dict
     change = reader.build_change()
     if keys := sorted(change.unused_keys):
         report_progress(f"These properties are kept, but have no effect: {', '.join(keys):.500}")
-    return change.arrays
+    arrays = {key: item for key, item in change.arrays.items() if item != documents.NO_FEATURES}
+    tags = {key: parse_base_tags(reader.base_values[key], site.first_frame, key) for key in arrays}
+    return arrays, tags
 
 
-def _save_map(connection: SiteConnection, arrays: dict[int, bytes], replaces_all: bool) -> None:
+def _load_current_maps(
+    connection: SiteConnection, ids: Collection[int], lost_ids: list[int] | None = None
+) -> dict[int, bytes]:
+    """Return the running site's arrays of ids. See load_site_arrays for lost_ids."""
+    site, nodes = connection.site, connection.fetch_statuses()
+    transfers = MapTransfers(connection.directory, connection.client, site, nodes)
+    sector_ids = [s.id for s in site.sectors if any(item.id in ids for item in s.intersections)]
+    arrays = load_site_arrays(transfers, site, sector_ids, lost_ids)
+    return {key: arrays.get(key, documents.NO_FEATURES) for key in ids}
+
+
+def _save_map(
+    connection: SiteConnection,
+    arrays: dict[int, bytes],
+    current: dict[int, bytes],
+    replaces_all: bool = False,
+) -> None:
+    """Save arrays, unless the maps differ from current, on which the user has decided."""
     transfers = MapTransfers(connection.directory, connection.client, connection.site, [])
-    change_map(connection, arrays, replaces_all=replaces_all, save_content=transfers.save_content)
+    change_map(
+        connection,
+        arrays,
+        replaces_all=replaces_all,
+        expected_tags={key: documents.compute_map_hash(item) for key, item in current.items()},
+        save_content=transfers.save_content,
+    )
     with report_as_applied():
         save_directory(connection)
 
@@ -97,15 +136,44 @@ def set_map(
     replaces_all: Annotated[
         bool, typer.Option("--replace-all", help="Delete the maps of all other intersections.")
     ] = False,
+    force: Annotated[
+        bool, typer.Option("--force", help="Also replace maps that were saved after `map get`.")
+    ] = False,
+    is_confirmed: ConfirmationOption = False,
     site: admin_options.SiteOption = Path(),
 ) -> None:
     """Replace the maps of the intersections that the files have features for."""
     with edit_running_site(site) as connection:
-        arrays = _read_files(connection.site, paths, intersection)
+        arrays, base_tags = _read_files(connection.site, paths, intersection)
         if not (arrays or replaces_all):
             raise InputError("the files have no features; `polefuse map clear` deletes a map")
-        _save_map(connection, arrays, replaces_all)
-        report_progress(f"Saved the map of {len(arrays)} intersection(s).")
+        ids = {item.id for item in connection.site.iterate_intersections() if replaces_all}
+        lost_ids: list[int] | None = [] if replaces_all else None
+        current = _load_current_maps(connection, ids.union(arrays), lost_ids)
+        saves = FileSaves(connection.directory, paths)
+        checked = {} if force else arrays
+        edited_ids, kept_ids = find_outdated_maps(checked, base_tags, current, saves)
+        # Without another change, the user most likely means to return to the files' maps.
+        has_change = any(arrays[key] != current[key] for key in arrays.keys() - kept_ids)
+        if stale_ids := edited_ids or ([] if has_change else kept_ids):
+            raise InputError(
+                f"the maps of intersections {stale_ids} have changed since `polefuse map get` "
+                "wrote the files, so nothing was changed. Repeat your edits in a new copy, or "
+                "pass --force to discard those changes"
+            )
+        if kept_ids:
+            report_progress(f"Intersections {kept_ids} keep their later maps.")
+        saved = {key: item for key, item in arrays.items() if key not in kept_ids}
+        arrays |= {key: current[key] for key in kept_ids}
+        target = dict.fromkeys(ids, documents.NO_FEATURES) | arrays
+        lines = [*describe_map_removals(connection.site, current, target)]
+        lines += (f"Sector {key} loses a map that no running node has" for key in lost_ids or ())
+        if lines:
+            report_progress("\n".join(lines))
+            require_confirmation("These parts of the map are removed", is_confirmed)
+        _save_map(connection, arrays, current, replaces_all)
+        saves.record_save(saved, base_tags)
+        report_progress(f"Saved the map of {len(saved)} intersection(s).")
 
 
 @command.command("check")
@@ -115,7 +183,7 @@ def check_map(
     site: admin_options.SiteOption = Path(),
 ) -> None:
     """Validate files against site.toml. This needs no running node, and changes nothing."""
-    arrays = _read_files(SiteDirectory(site).load_site(), paths, intersection)
+    arrays, _ = _read_files(SiteDirectory(site).load_site(), paths, intersection)
     if not arrays:
         raise InputError("the files have no features")
     report_progress(f"The map of {len(arrays)} intersection(s) is valid.")
@@ -124,14 +192,27 @@ def check_map(
 @command.command("clear")
 def clear_map(
     intersections: Annotated[list[str], typer.Argument(help="IDs or names of intersections.")],
-    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
+    is_confirmed: ConfirmationOption = False,
     site: admin_options.SiteOption = Path(),
 ) -> None:
     """Delete all features of some intersections."""
     with edit_running_site(site) as connection:
         ids = [connection.site.get_intersection(item).id for item in intersections]
+        arrays = dict.fromkeys(ids, documents.NO_FEATURES)
+        current = _load_current_maps(connection, arrays)
+        for line in describe_map_removals(connection.site, current, arrays):
+            report_progress(line)
         require_confirmation(f"This deletes the map of intersections {ids}", is_confirmed)
-        _save_map(connection, dict.fromkeys(ids, documents.NO_FEATURES), replaces_all=False)
+        _save_map(connection, arrays, current)
+
+
+async def _fetch_first_frame(client: Client) -> int:
+    try:
+        return (await client.get_topology()).first_frame
+    except RequestError as error:
+        if error.http_status != HTTPStatus.FORBIDDEN:
+            raise
+        return UNKNOWN_SITE
 
 
 @command.command("get")
@@ -147,12 +228,14 @@ def get_map(
     """Write the map as GeoJSON."""
 
     async def fetch_content(client: Client) -> bytes:
+        features: dict[int, list[documents.Feature]] = {}
         if not intersections:
-            return await fetch_site_map(client.connection)
-        features = []
-        for key in dict.fromkeys(await client_options.resolve_intersections(client, intersections)):
-            features += (await fetch_intersection_document(client.connection, key)).features
-        return _format_collection(features)
+            features = parse_site_map(await fetch_site_map(client.connection))
+        else:
+            ids = await client_options.resolve_intersections(client, intersections)
+            for key in dict.fromkeys(ids):
+                features[key] = (await fetch_intersection_document(client.connection, key)).features
+        return _format_collection([*add_base_tags(features, await _fetch_first_frame(client))])
 
     _require_new_file(output_path)
     content = client_options.run_with_client(site_directory, urls, token_file, fetch_content)

@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from polefuse.admin.directory_checks import (
+    describe_discarded_lines,
     has_diverged_site_file,
     require_no_later_revision,
     require_no_local_edits,
@@ -14,6 +15,7 @@ from polefuse.admin.directory_checks import (
 from polefuse.admin.disk_forecast import describe_deletion
 from polefuse.admin.histories import DEFAULT_TIMEOUT_S, bootstrap_site
 from polefuse.admin.load_factors import measure_load_factors
+from polefuse.admin.map_edits import describe_replaced_maps
 from polefuse.admin.pull import pull_configuration
 from polefuse.admin.rollout import roll_out_bundle
 from polefuse.admin.site_changes import change_site
@@ -227,7 +229,7 @@ def apply_site_file(
         bool, typer.Option("--force", help="Apply a file that is older than the running site.")
     ] = False,
     is_confirmed: Annotated[
-        bool, typer.Option("--yes", help="Do not ask before deleting results or poles.")
+        bool, typer.Option("--yes", help="Do not ask before deleting results, poles or maps.")
     ] = False,
     site: SiteOption = Path(),
 ) -> None:
@@ -237,7 +239,7 @@ def apply_site_file(
         target, running = connection.local_site, connection.site
         is_repetition = compute_checksum(target) == compute_checksum(running)
         is_diverged = has_diverged_site_file(connection) and not is_repetition
-        if target.revision < running.revision or is_diverged:
+        if is_outdated := target.revision < running.revision or is_diverged:
             problem = (
                 f"{connection.directory.site_path} has revision = {target.revision}, but the "
                 f"site is at {running.revision}"
@@ -251,6 +253,11 @@ def apply_site_file(
                     f"{problem}, and its retention_days = {target.retention_days:g} would delete "
                     "results; run `polefuse site pull` first"
                 )
+            if text := describe_discarded_lines(running, target):
+                report_progress(f"These lines of the running site are discarded:{text}")
+        if lines := [*describe_replaced_maps(connection, target, lists_all=is_outdated)]:
+            report_progress("\n".join(lines))
+            require_confirmation("map_hashes replaces these maps", is_confirmed)
         kept_ids = {pole.id for sector in target.sectors for pole in sector.poles}
         if lost_ids := {pole.id for sector in running.sectors for pole in sector.poles} - kept_ids:
             require_confirmation(f"{len(lost_ids)} pole(s) are removed permanently", is_confirmed)

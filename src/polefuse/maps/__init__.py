@@ -31,5 +31,8 @@ Request | Answer
   a `tag`, which is also the `ETag`.
 - `PUT /v1/intersections/{id}/map`: Replaces them, on any node, and needs an admin token. The answer
   has `site_revision`, `tag` and `unused_properties`. An invalid map gets 400. With `If-Match`, a
-  map that somebody else has changed meanwhile gets 412.
+  map that somebody else has changed meanwhile gets 412, unless it equals the new one. With
+  `keep_phases=true`, a map without the last zone of a phase gets 409. After an error, the map can
+  be saved only if the answer has `may_take_effect`. Repeat such a request, or one without an
+  answer, on any node. A node starts no round for a client that has disconnected.
 """

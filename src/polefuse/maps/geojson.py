@@ -11,6 +11,7 @@ from msgspec import Meta
 
 from polefuse.config.site import DEFAULT_RANGE_M, Intersection
 from polefuse.errors import InputError
+from polefuse.maps.base_tags import BASE_KEY
 from polefuse.maps.documents import (
     FORMAT_VERSION,
     MAX_INTERSECTION_BYTES,
@@ -33,7 +34,7 @@ _EDITOR_KEY_PATTERN: Final = re.compile(r"(stroke|fill|marker)(-.*)?|f?id|layer|
 _USED_KEYS: Final = {
     kind: {"kind", "intersection", *item.__struct_fields__} for kind, item in PROPERTY_TYPES.items()
 }
-_KNOWN_KEYS: Final = set[str]().union(*_USED_KEYS.values())
+_KNOWN_KEYS: Final = {BASE_KEY}.union(*_USED_KEYS.values())
 
 _Position = Annotated[list[float], Meta(min_length=2, max_length=4)]
 _Line = Annotated[list[_Position], Meta(min_length=2, max_length=_MAX_POINT_COUNT)]
@@ -150,6 +151,7 @@ def _normalize_geometry(geometry: Geometry | None, kind: str) -> Geometry:
 def _normalize_properties(properties: dict[str, Any]) -> dict[str, Any]:
     """Return properties without empty cells, and with the types that the manual gives."""
     properties = {key: value for key, value in properties.items() if value not in (None, "", [])}
+    properties.pop(BASE_KEY, None)
     kind = properties["kind"] = str(properties.get("kind", "")).strip().lower()
     if kind not in PROPERTY_TYPES:
         raise InputError(
@@ -214,6 +216,9 @@ class MapReader:
     """Validates GeoJSON texts against intersections.
 
     With only_intersection, every feature belongs to that one, and need not name it.
+
+    Attributes:
+        base_values: By intersection ID, the values of BASE_KEY in its features.
     """
 
     def __init__(
@@ -229,6 +234,7 @@ class MapReader:
                 self._namesakes[key].append(item)
         self._only_intersection = only_intersection
         self._range_m = site_range_m or DEFAULT_RANGE_M
+        self.base_values = defaultdict[int, set[str]](set)
         self._entries = defaultdict[int, list[_Entry]](list)
         if only_intersection:
             self._entries[only_intersection.id] = []
@@ -249,6 +255,8 @@ class MapReader:
             except (InputError, msgspec.DecodeError, RecursionError) as error:
                 raise InputError(f"{_describe_entry(entry)}: {error}") from None
             entries.append(entry)
+            if isinstance(base := (feature.properties or {}).get(BASE_KEY), str):
+                self.base_values[intersection.id].add(base)
 
     def build_change(self) -> MapChange:
         """Return all features. Raise InputError with the first invalid one and the cause."""

@@ -7,7 +7,8 @@ import msgspec
 
 from polefuse.config.site_file import SiteHeader
 
-# Reads a MapRequest from standard input, and writes a MapReply to standard output.
+# Reads a MapRequest as one line of standard input, and writes a MapReply to standard output. It
+# proposes nothing after the end of that input.
 MAP_REQUEST_MODULE: Final = "polefuse.admin.map_request"
 
 
@@ -20,6 +21,7 @@ class MapRequest(msgspec.Struct, frozen=True):
     intersection: int
     text: str
     expected_tag: str | None
+    keeps_phases: bool = False  # Refuse features that leave a phase without its last zone.
 
 
 class SavedMap(msgspec.Struct, frozen=True):
@@ -34,3 +36,4 @@ class MapReply(msgspec.Struct, frozen=True):
     status: HTTPStatus = HTTPStatus.OK
     error: str = ""
     saved: SavedMap | None = None
+    may_take_effect: bool = False  # despite the error

@@ -6,7 +6,10 @@ import os
 import re
 import subprocess
 import sys
+import threading
+import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from typing import Final, cast
 
@@ -35,25 +38,40 @@ GEOJSON_TYPE: Final = "application/geo+json"
 # Editors indent their files and write 15 decimals.
 _MAX_UPLOAD_BYTES: Final = 8 * documents.MAX_INTERSECTION_BYTES
 _SAVE_TIMEOUT_S: Final = 120.0
+_CANCELLATION_POLL_INTERVAL_S: Final = 0.05
 _LOWEST_PRIORITY: Final = 19
 _CACHED_SECTOR_COUNT: Final = 16
 
 
-def _run_request(request: MapRequest) -> MapReply:
-    with subprocess.Popen(
-        [sys.executable, "-P", "-m", MAP_REQUEST_MODULE],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-    ) as process:
+def _run_request(request: MapRequest, cancellation: threading.Event) -> MapReply:
+    """Return once the process has exited.
+
+    A cancellation does not kill it, since a later command would finish a round that it has begun.
+    """
+    deadline_s = time.monotonic() + _SAVE_TIMEOUT_S
+    with (
+        os.fdopen(os.memfd_create("map-reply"), "w+b") as output,
+        subprocess.Popen(
+            [sys.executable, "-P", "-m", MAP_REQUEST_MODULE], stdin=subprocess.PIPE, stdout=output
+        ) as process,
+    ):
+        assert process.stdin is not None
         with contextlib.suppress(OSError):
             os.setpriority(os.PRIO_PROCESS, process.pid, _LOWEST_PRIORITY)
+        with contextlib.suppress(BrokenPipeError), process.stdin:
+            process.stdin.write(msgspec.json.encode(request) + b"\n")
+            process.stdin.flush()
+            while process.poll() is None and time.monotonic() < deadline_s:
+                if cancellation.wait(_CANCELLATION_POLL_INTERVAL_S):
+                    break
         try:
-            output, _ = process.communicate(msgspec.json.encode(request), _SAVE_TIMEOUT_S)
-            return msgspec.json.decode(output, type=MapReply)
+            process.wait(max(deadline_s - time.monotonic(), 0))
+            output.seek(0)
+            return msgspec.json.decode(output.read(), type=MapReply)
         except (subprocess.TimeoutExpired, msgspec.DecodeError):
             process.kill()
     message = "the change did not finish, and may still take effect; repeat the request"
-    return MapReply(HTTPStatus.SERVICE_UNAVAILABLE, message)
+    return MapReply(HTTPStatus.SERVICE_UNAVAILABLE, message, may_take_effect=True)
 
 
 class MapEndpoints:
@@ -68,7 +86,7 @@ class MapEndpoints:
         self._synchronizer, self._throttle = synchronizer, throttle
         self._get_configuration = get_configuration
         self._arrays: dict[str, dict[int, bytes]] = {}  # by hash, oldest first
-        self._save_lock = asyncio.Lock()
+        self._saver = ThreadPoolExecutor(1)
 
     async def get_intersection_map(self, request: web.Request) -> web.Response:
         """Answer with one intersection's features and its centre."""
@@ -147,20 +165,28 @@ class MapEndpoints:
         except UnicodeError as error:
             raise ApiError(HTTPStatus.BAD_REQUEST, f"the map must be UTF-8: {error}") from None
         tag = request.headers.get("If-Match", "*").strip('"')
-        async with self._save_lock:
-            configuration = self._get_configuration()
-            site = configuration.site
-            map_request = MapRequest(
-                SiteHeader(site.nodes, site.revision, site.destroyed_node_ids, (), site.generation),
-                configuration.credentials.authorities_pem,
-                request.headers["Authorization"].partition(" ")[2].strip(),
-                key,
-                text,
-                None if tag == "*" else tag or "none",
-            )
-            reply = await asyncio.to_thread(_run_request, map_request)
+        if (keep_phases := request.query.get("keep_phases", "false")) not in ("true", "false"):
+            message = f"keep_phases must be true or false, got {keep_phases!a:.50}"
+            raise ApiError(HTTPStatus.BAD_REQUEST, message)
+        configuration = self._get_configuration()
+        site = configuration.site
+        map_request = MapRequest(
+            SiteHeader(site.nodes, site.revision, site.destroyed_node_ids, (), site.generation),
+            configuration.credentials.authorities_pem,
+            request.headers["Authorization"].partition(" ")[2].strip(),
+            key,
+            text,
+            None if tag == "*" else tag or "none",
+            keep_phases == "true",
+        )
+        cancellation, loop = threading.Event(), asyncio.get_running_loop()
+        try:  # A client that disconnects cancels this handler, and with it a save in the queue.
+            reply = await loop.run_in_executor(self._saver, _run_request, map_request, cancellation)
+        finally:
+            cancellation.set()
         if reply.saved is None:
-            raise ApiError(reply.status, reply.error)
+            fields = {"may_take_effect": True} if reply.may_take_effect else {}
+            raise ApiError(reply.status, reply.error, **fields)
         return build_json_response(reply.saved)
 
     async def get_sector_map(self, request: web.Request) -> web.Response:

@@ -73,6 +73,9 @@ _PARAMETERS: Final = {
             "whole_shard", "query", "Add the shard's other sectors.", required=False, kind="boolean"
         ),
         _describe_parameter("shard", "query", "Only this shard's intersections.", required=False),
+        _describe_parameter(
+            "keep_phases", "query", "Keep a zone for each phase.", required=False, kind="boolean"
+        ),
         _describe_parameter("until", "query", "End a replay after this frame.", required=False),
         _describe_parameter(
             "frames", "query", "Up to 300 frames, with commas.", required=False, kind="string"
@@ -229,8 +232,8 @@ _OPERATIONS: Final = (
         "/v1/intersections/{intersection}/map",
         "Replace an intersection's map with a GeoJSON FeatureCollection. Needs an admin token.",
         SavedMap,
-        (400, 401, 403, 404, 412, 503),
-        ("intersection", "If-Match"),
+        (400, 401, 403, 404, 409, 412, 503),
+        ("intersection", "If-Match", "keep_phases"),
         request_type=dict,
     ),
     _Operation(

@@ -1,7 +1,7 @@
 // One intersection's map while it is edited, with its undo history.
 
-import { HttpError } from "./api.js";
 import { Projection, listLines } from "./map_geometry.js";
+import { UnknownOutcomeError, putMap } from "./map_saving.js";
 
 const isClosed = (feature) => feature.geometry.type !== "LineString";
 
@@ -11,17 +11,19 @@ export async function fetchDraft(api, intersection) {
   const documents = await Promise.all(intersection.sector.replicas.map(async ({ url }) => {
     const lines = [];
     return api.readLines(`${url}/v1/intersections/${intersection.id}/map`, (line) => lines.push(line))
-      .then(() => [{ url, ...JSON.parse(lines.join("\n")) }], (error) => void errors.push(error));
+      .then(() => [JSON.parse(lines.join("\n"))], (error) => void errors.push(error));
   }));
   const [newest] = documents.flatMap((item) => item ?? [])
     .sort((first, second) => second.polefuse.site_revision - first.polefuse.site_revision);
   if (!newest) throw errors[0];
-  return new MapDraft(newest, documents.flatMap((item) => item?.[0].url ?? []));
+  return new MapDraft(newest, intersection.sector.replicas.map(({ url }) => url));
 }
 
 class MapDraft {
   #history = [];
   #savedText;
+  /** The features of a save whose outcome is unknown, or null. */
+  #unconfirmedText = null;
   #urls;
 
   constructor({ polefuse: context, features }, urls) {
@@ -36,7 +38,7 @@ class MapDraft {
 
   get selectedFeature() { return this.features[this.selectedIndex]; }
 
-  get isModified() { return JSON.stringify(this.features) !== this.#savedText; }
+  get isModified() { return this.#unconfirmedText !== null || JSON.stringify(this.features) !== this.#savedText; }
 
   get canUndo() { return this.#history.length > 0; }
 
@@ -69,23 +71,41 @@ class MapDraft {
     this.selectedIndex = -1;
   }
 
-  /** Return the answer of PUT, or throw. A node that is unreachable is tried last the next time. */
-  async saveFeatures(token) {
-    const savedText = JSON.stringify(this.features);
-    const features = JSON.parse(savedText);
+  /** Return the answer of PUT, or throw. confirmRemoval gets the zones that phases would lose. */
+  async saveFeatures(api, token, confirmRemoval) {
+    const text = JSON.stringify(this.features);
+    // The tag of that save is needed if it has taken effect.
+    if (![null, text].includes(this.#unconfirmedText)) {
+      await this.#putText(api, token, this.#unconfirmedText, true).catch((error) => {
+        if (![400, 409].includes(error.status)) throw error;
+      });
+    }
+    try {
+      return await this.#putText(api, token, text, true);
+    } catch (error) {
+      if (error.status !== 409 || !confirmRemoval(error.message)) throw error;
+      return this.#putText(api, token, text, false);
+    }
+  }
+
+  async #putText(api, token, text, keepsPhases) {
+    const features = JSON.parse(text);
     for (const line of features.filter(isClosed).flatMap(({ geometry }) => listLines(geometry))) line.push(line[0]);
-    const response = await fetch(`${this.#urls[0]}/v1/intersections/${this.context.intersection}/map`, {
-      method: "PUT",
-      headers: { Authorization: `Bearer ${token}`, "If-Match": `"${this.context.tag}"` },
-      body: JSON.stringify({ type: "FeatureCollection", features }),
-    }).catch((error) => {
-      this.#urls.push(this.#urls.shift());
+    const path = `/v1/intersections/${this.context.intersection}/map?keep_phases=${keepsPhases}`;
+    try {
+      const saved = await putMap(api, this.#urls, path, {
+        headers: { Authorization: `Bearer ${token}`, "If-Match": `"${this.context.tag}"` },
+        body: JSON.stringify({ type: "FeatureCollection", features }),
+      });
+      this.context.tag = saved.tag;
+      this.#savedText = text;
+      this.#unconfirmedText = null;
+      return saved;
+    } catch (error) {
+      if (error instanceof UnknownOutcomeError) this.#unconfirmedText = text;
+      else if ([400, 409, 412].includes(error.status)) this.#unconfirmedText = null;
+      else if (this.#unconfirmedText !== null && ![401, 403].includes(error.status)) throw new UnknownOutcomeError(error.message);
       throw error;
-    });
-    const body = await response.json();
-    if (!response.ok) throw new HttpError(response.status, body.error);
-    this.context.tag = body.tag;
-    this.#savedText = savedText;
-    return body;
+    }
   }
 }

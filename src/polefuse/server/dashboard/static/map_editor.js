@@ -7,6 +7,7 @@ import { subscribeToResults } from "./live_stream.js";
 import { fetchDraft } from "./map_draft.js";
 import { MapDrawing } from "./map_drawing.js";
 import { selectObjects } from "./map_geometry.js";
+import { UnknownOutcomeError } from "./map_saving.js";
 import { signIn } from "./sign_in.js";
 import { indexSite } from "./site.js";
 
@@ -24,6 +25,7 @@ let draft = null;
 let displayedFeature = null;
 let subscription = new AbortController();
 let resultTimer = 0;
+let isSaving = false;
 
 function showMessage(text, state) {
   setText("save-state", text);
@@ -59,7 +61,7 @@ function renderEditor() {
   for (const button of getElement("tools").children) button.setAttribute("aria-pressed", button.dataset.kind === drawing.kind);
   getElement("delete-feature").hidden = !feature;
   getElement("undo").disabled = !draft.canUndo;
-  getElement("save-map").disabled = !draft.isModified;
+  getElement("save-map").disabled = isSaving || !draft.isModified;
   setText("hint", drawing.kind ? DRAWING_HINT : EDITING_HINT);
 }
 
@@ -98,20 +100,31 @@ async function openIntersection(id) {
   }
 }
 
+function setSaving(value) {
+  isSaving = value;
+  for (const id of ["editor-intersection", "reload-map"]) getElement(id).disabled = value;
+  renderEditor();
+}
+
+function describeSaveError(error) {
+  if (error instanceof UnknownOutcomeError) return `The map may or may not be saved: ${error.message}. Press Save again.`;
+  return [401, 403].includes(error.status) ? "Saving needs an admin token." : `Saving failed: ${error.message}`;
+}
+
 async function saveMap(event) {
   event.preventDefault();
   showMessage("Saving…", "");
-  getElement("save-map").disabled = true;
+  setSaving(true);
   try {
-    const saved = await draft.saveFeatures(getElement("admin-token").value.trim() || api.token);
+    const token = getElement("admin-token").value.trim() || api.token;
+    const saved = await draft.saveFeatures(api, token, (message) => confirm(`Save although ${message}?`));
     showMessage(`Saved as revision ${saved.site_revision} of the site.`, "ok");
   } catch (error) {
     const number = error.status === 400 && error.message.match(/feature (\d+)/)?.[1];
     if (number) draft.selectedIndex = number - 1;
-    const isRefused = [401, 403].includes(error.status);
-    showMessage(isRefused ? "Saving needs an admin token." : `Saving failed: ${error.message}`, "hazard");
+    showMessage(describeSaveError(error), "hazard");
   }
-  renderEditor();
+  setSaving(false);
 }
 
 function changeDraft(change) {
