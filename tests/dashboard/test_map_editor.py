@@ -107,22 +107,26 @@ def draw_zone(page, east_m):
 
 
 def test_save_passes_a_node_that_is_paused_while_it_has_the_request(page, cluster):
-    def pause_node(route):
-        cluster.signal_node(0, signal.SIGSTOP)
-        page.unroute("**/healthz")
-        route.continue_()
+    def forward_request(route):
+        request = route.request
+        if request.method == "PUT" and not paused_urls:
+            cluster.signal_node(0, signal.SIGSTOP)
+            paused_urls.append(request.url)
+        # Until then only node 0 answers, so that it gets the request.
+        if paused_urls or request.url.startswith(cluster.urls[0]):
+            route.continue_()
+        else:
+            route.abort()
 
+    paused_urls = []
     open_editor(page, cluster)
     draw_zone(page, 0)
-    page.route(
-        "**/healthz", lambda x: x.continue_() if x.request.url.startswith(url) else x.abort()
-    )
-    url = cluster.urls[0]
-    page.route(f"{url}/**/map?*", pause_node, times=1)
+    page.route(re.compile(r"/healthz|/map\?"), forward_request)
     try:
         save_map(page, cluster, "Saved as revision")
     finally:
         cluster.signal_node(0, signal.SIGCONT)
+    assert paused_urls[0].startswith(cluster.urls[0])
     assert len(read_map(cluster).zones) == 1
 
 

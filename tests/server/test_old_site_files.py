@@ -6,7 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.admin.restored_site import describe_merge, merge_epochs
-from polefuse.config.configuration import SectorEpoch
+from polefuse.config.access import AccessList
+from polefuse.config.configuration import Configuration, SectorEpoch
+from polefuse.config.intersection_ids import find_start_id, may_have_former_results
 from polefuse.config.pole_edits import (
     fill_empty_sector,
     record_removals,
@@ -89,6 +91,18 @@ def test_forgotten_sector_with_reused_ids_is_refused():
     epochs = build_epochs(replace(LATER, sectors=(replace(LATER.sectors[0], id=1),)))
     with pytest.raises(InputError, match=r"sectors \[1\] out of the data directories"):
         merge_epochs(OLD, epochs)
+
+
+def test_only_a_former_id_soon_after_a_restore_can_have_former_results():
+    frame, sector = LATER.first_frame + 10**7, LATER.sectors[1]
+    site = Configuration(LATER, AccessList()).start_generation(AccessList(), frame).site
+    fresh = replace(
+        sector, intersections=(replace(sector.intersections[0], id=find_start_id(site)),)
+    )
+    assert may_have_former_results(site, sector, frame)
+    assert not may_have_former_results(site, sector, frame + 1)
+    assert not may_have_former_results(site, fresh, frame)
+    assert not may_have_former_results(LATER, sector, 0)
 
 
 def add_node(cluster):

@@ -84,11 +84,10 @@ class HistoryOperator:
             )
             for sector in empty_ids
         }
-        for item in self._sectors:
-            is_added = item.id in permits and item.id in self._new_ids
-            if is_added and may_have_former_results(self._site, item):
+        for item in (x for x in self._sectors if x.id in permits and x.id in self._new_ids):
+            frame = max(permits[item.id].first_frame - self._site.retention_frames, 0)
+            if may_have_former_results(self._site, item, frame):
                 # The unexpired frames start as lost, so that `import-volume` can fill them.
-                frame = max(permits[item.id].first_frame - self._site.retention_frames, 0)
                 permits[item.id] = replace(permits[item.id], accepts_loss=True, first_frame=frame)
         deadline_s = time.monotonic() + _FOUNDING_TIMEOUT_S
 

@@ -12,6 +12,7 @@ from polefuse.config.revisions import (
     choose_revision,
     compute_checksum,
     descends_from,
+    find_restored_revision,
     hash_content,
     is_decided,
     seal_restored_revision,
@@ -120,6 +121,11 @@ def require_same_site(current: Site, offered: Site) -> None:
             raise InputError(
                 f"{key} = {value} belongs to another site; this one has {getattr(current, key)}"
             )
+
+
+def find_restore_frame(site: Site) -> int:
+    """Return the frame that start_generation got for site, or a later one after a clock error."""
+    return site.first_frame + find_restored_revision(site) - _FIRST_RESTORE_REVISION
 
 
 def is_older_generation(site: Site, other: Site) -> bool:

@@ -6,6 +6,7 @@ generation numbers its additions from its own random start, and no longer from t
 
 from typing import Final
 
+from polefuse.config.configuration import find_restore_frame
 from polefuse.config.revisions import identify_branch
 from polefuse.config.site import Sector, Site
 
@@ -19,9 +20,9 @@ def find_start_id(site: Site) -> int | None:
     return _FIRST_START_ID + branch % _START_ID_COUNT if branch else None
 
 
-def may_have_former_results(site: Site, sector: Sector) -> bool:
-    """Return whether the new sector has an ID that a forgotten addition to site can have had."""
-    if (start_id := find_start_id(site)) is None:
+def may_have_former_results(site: Site, sector: Sector, first_frame: int) -> bool:
+    """Return whether a forgotten addition can have had an ID of sector since first_frame."""
+    if (start_id := find_start_id(site)) is None or find_restore_frame(site) < first_frame:
         return False
     id_count = sum(len(item.used_intersection_ids) for item in site.sectors)
     return any(not 0 <= item.id - start_id < id_count for item in sector.intersections)
