@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, on real processes (a script of its own, at 36e8ef54).
 
-**Symptom.** Every attempt ended with "joined_sectors does not match its intersections", and the whole site stayed down.
+**Symptom.** Every attempt ended with "joined_sectors does not match its intersections", and the whole site stayed down. Without such a removal the restore finished, but a joined sector's forgotten intersection was exported under the shard's first sector.
 
 **Cause.** `reserve_ids` appended to the shard's lists, which are ordered by radio sector.
 

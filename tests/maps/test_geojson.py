@@ -41,6 +41,14 @@ def test_export_by_gdal_has_the_same_features():
     assert read_features(text) == read_features(format_collection(build_features()))
 
 
+@pytest.mark.parametrize(("opening", "closing"), [("[", "]"), ('{"a":', "}")])
+def test_property_has_a_fixed_maximum_depth(opening, closing):
+    text = format_collection([build_feature("ignore", ZONE_M, note="NESTED")])
+    assert read_features(text.replace('"NESTED"', f"{opening * 31}1{closing * 31}"))
+    with pytest.raises(InputError, match="'note' must have fewer than 32 levels"):
+        read_features(text.replace('"NESTED"', f"{opening * 32}1{closing * 32}"))
+
+
 def test_table_editor_may_write_text_empty_cells_styles_and_heights():
     features = build_features()
     for feature in features:

@@ -74,7 +74,7 @@ def load_site_arrays(
     for sector in sector_ids:
         try:
             arrays |= transfers.load_arrays(sector, hashes.get(sector))
-        except ClusterError:
+        except (ClusterError, RecursionError):  # Version 0.4.0 stored any depth of nesting.
             if lost_ids is None:
                 raise
             lost_ids.append(sector)

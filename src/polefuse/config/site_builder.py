@@ -65,13 +65,14 @@ def extract_sectors(site: Site) -> list[Sector]:
     """Return the radio sectors of site that have intersections, without replicas or bundles.
 
     They keep their IDs, poses and budgets, so that a new site can group them into other shards.
+    The first one reserves the IDs of the sectors without intersections.
     """
 
     def extract_intersection(intersection: Intersection) -> Intersection:
         poles = tuple(replace(pole, key_salt="") for pole in intersection.poles)
         return replace(intersection, poles=poles, approaches_m=())
 
-    return [
+    sectors = [
         Sector(
             sector.id,
             sector.name,
@@ -84,6 +85,15 @@ def extract_sectors(site: Site) -> list[Sector]:
         for sector in site.radio_sectors
         if sector.intersections
     ]
+    for empty in (sector for sector in site.radio_sectors if not sector.intersections):
+        sectors[0] = replace(
+            first := sectors[0],
+            removed_intersection_ids=(
+                first.removed_intersection_ids + empty.removed_intersection_ids
+            ),
+            removed_pole_ids=first.removed_pole_ids + empty.removed_pole_ids,
+        )
+    return sectors
 
 
 def build_sectors(

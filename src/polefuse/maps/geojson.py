@@ -26,6 +26,8 @@ from polefuse.parallel import map_in_processes
 
 MAX_FEATURE_COUNT: Final = 500  # per intersection
 _MAX_POINT_COUNT: Final = 1000  # per line or ring
+# Python's recursion limit is no substitute, since readers of the stored file have deeper stacks.
+_MAX_PROPERTY_DEPTH: Final = 32
 _CHUNK_INTERSECTION_COUNT: Final = 50  # A typical intersection takes 7 ms to validate.
 _DEGREE_DECIMALS: Final = 8  # about 1 mm
 _WGS_84_PATTERN: Final = re.compile(r"CRS84|EPSG:+(4326|4979)\b")
@@ -148,10 +150,22 @@ def _normalize_geometry(geometry: Geometry | None, kind: str) -> Geometry:
     return Geometry(expected, parts[0]) if len(parts) == 1 else Geometry(geometry.type, parts)
 
 
+def _validate_depth(key: str, value: Any) -> None:
+    values = [value]
+    for _ in range(_MAX_PROPERTY_DEPTH):
+        containers = (item for item in values if isinstance(item, list | dict))
+        values = [x for item in containers for x in (item.values() if type(item) is dict else item)]
+        if not values:
+            return
+    raise InputError(f"property {key!r:.60} must have fewer than {_MAX_PROPERTY_DEPTH} levels")
+
+
 def _normalize_properties(properties: dict[str, Any]) -> dict[str, Any]:
     """Return properties without empty cells, and with the types that the manual gives."""
     properties = {key: value for key, value in properties.items() if value not in (None, "", [])}
     properties.pop(BASE_KEY, None)
+    for key, value in properties.items():
+        _validate_depth(key, value)
     kind = properties["kind"] = str(properties.get("kind", "")).strip().lower()
     if kind not in PROPERTY_TYPES:
         raise InputError(
