@@ -10,4 +10,4 @@
 
 **Cost.** Its hellos reserve room for those poles too.
 
-**Test.** `test_ids_of_an_emptied_sector_stay_reserved`.
+**Test.** `test_site_from_another_site_has_its_sectors_in_shards`, which had expected the loss.

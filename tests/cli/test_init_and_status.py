@@ -62,7 +62,9 @@ def test_site_from_another_site_has_its_sectors_in_shards(tmp_path):
     directory = SiteDirectory(tmp_path / "new")
     site = directory.load_site()
     get_fields = attrgetter("id", "name", "intersections", "budget_mbit_s", "used_intersection_ids")
-    assert list(map(get_fields, site.radio_sectors)) == list(map(get_fields, source.sectors[:4]))
+    expected = replace(first, removed_intersection_ids=(70, 71)), *others
+    assert list(map(get_fields, site.radio_sectors)) == list(map(get_fields, expected))
+    assert site.radio_sectors[0].removed_pole_ids == (900,)
     assert (site.bundle, site.range_m) == ("dense", 100) and site.id != source.id
     assert directory.load_pole_keys([0]) != old_directory.load_pole_keys([0])
 

@@ -122,7 +122,10 @@ class ReleasedCluster(Cluster):
 
     def check_map(self):
         if (path := self.path / "map.geojson").exists():  # from 0.4.0
-            assert self.run_command("map", "get").stdout == path.read_text()
+            texts = self.run_command("map", "get").stdout, path.read_text()
+            # `map get` adds this property since 0.4.1. It is not stored.
+            actual, expected = (re.sub(r',"polefuse_base":"[^"]*"', "", text) for text in texts)
+            assert actual == expected
 
 
 @pytest.fixture(autouse=True)
