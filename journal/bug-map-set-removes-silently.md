@@ -10,4 +10,6 @@
 
 **Cost.** Scripts that remove features need `--yes`.
 
+The script of the deleted zone waits for a log line that the adapter no longer prints in its scene. A copy waits for "accepts writes", and demands both the message and the refusal.
+
 **Test.** `test_removals_are_named_and_need_a_confirmation` and `test_editor_asks_before_a_phase_loses_its_last_zone`.

@@ -407,3 +407,16 @@ def test_single_frames_are_found_in_any_index_order(file_system, order):
     history.write_entries(entries[::order])
     assert [history.read_entries(item.start, item.stop)[0] for item in entries] == entries
     assert history.read_entries(FRAME + 200, FRAME + 201) == []
+
+
+def test_read_of_a_lost_frame_finds_the_outcome_that_is_written_meanwhile(file_system, monkeypatch):
+    def write_and_find_loss_stop(start, stop):
+        monkeypatch.undo()
+        history.write_entries([entry])
+        return history._find_loss_stop(start, stop)
+
+    history = HistoryFiles(ReplicaDirectory(file_system))
+    entry = HistoryEntry(FRAME + 1, FRAME + 2, b"result")
+    history.write_entries([HistoryEntry(FRAME, FRAME + 9, LOST_OUTCOME)])
+    monkeypatch.setattr(history, "_find_loss_stop", write_and_find_loss_stop)
+    assert history.read_entries(entry.start, entry.stop) == [entry]

@@ -67,7 +67,7 @@ class HistoryFiles:
         if entry and entry.outcome != LOST_OUTCOME:
             return [entry]
         entries: list[HistoryEntry] = []
-        previous_start = None
+        previous_start = repeated_start = None
         while start != previous_start:
             previous_start = start
             for segment in (_get_segment(start), _OUTAGE_SEGMENT):
@@ -78,6 +78,9 @@ class HistoryFiles:
                     entry_stop = min(entry.stop, stop)
                     if entry_stop > start and entry.outcome == LOST_OUTCOME:
                         entry_stop = self._find_loss_stop(start, entry_stop)
+                        # A concurrent write may have added the outcome after its segment was read.
+                        if entry_stop == start != repeated_start:
+                            previous_start, repeated_start = None, start
                     if entry_stop > start:
                         entries.append(HistoryEntry(start, entry_stop, entry.outcome))
                         start = entry_stop
