@@ -16,3 +16,8 @@ the layout of its newest frame, and only while that differs from the map's. A mo
 that cannot reach the controller silences nobody. The two times differ so that an outage of the whole site hands nothing over.
 
 **Cost.** Three requests for the map instead of one, every 3 s. The pair's protocol is version 3, so both adapters must be upgraded together.
+
+**Reruns.** Since 0.4.0 an unvisited zone calls, so two of these reproductions never see "follows results", and those of pulses and of the large feed count that call. Copies with `no_activity_s = 300` hold.
+
+**One unexplained failure.** `test_no_failover_duplicates_interrupts_or_leaves_a_request` once saw a request of 4.7 s instead of 6.5, on four cores that also ran two other clusters and two test workers.
+It then passed three times side by side. We suspected the handover, but `test_primary_that_yields_until_it_has_results_continues_the_request` passes at every delay. A second without results, which ends a request by design, is the likelier cause.

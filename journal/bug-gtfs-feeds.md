@@ -11,3 +11,5 @@ Tester models found these. The tests are in `tests/adapters/test_schedule.py`.
 | `formats/gtfs-rate-limit` | HTTP 429 was an ordinary error. | The feed waits for `Retry-After`, or 60 s without it, and at most an hour. |
 
 The last reproduction also asks for a configurable interval. We added none, because positions older than 90 s match no bus anyway.
+
+Reading every trip's stops in the thread was not enough: with 600,000 stops it held the interpreter for long enough that the standby still wrote. A position with a sequence now finds its stop by bisection, and the longest gap is 0.33 s.

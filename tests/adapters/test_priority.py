@@ -279,3 +279,20 @@ def test_request_ends_while_its_bus_is_only_predicted():
     signal.result_fields = {"unobserved_area_m": UnobservedArea([(0, -200, 7, -10)], [])}
     signal.run_until(9.5)
     assert signal.list_open_strategies() == []
+
+
+@pytest.mark.parametrize("result_delay_s", [0.1, 0.4, 1, 3, 6])
+def test_primary_that_yields_until_it_has_results_continues_the_request(result_delay_s):
+    signal = run_signal(BUS, 0)
+    signal.start_adapter("standby")
+    signal.run_until(1)
+    apply_fault(signal, "restart", 5)
+    signal.messages.clear()
+    signal.unsubscribed = {"primary"}
+    signal.run_until(6.05)
+    signal.sessions["primary"].resume_s = 6.5 + result_delay_s
+    signal.run_until(6 + result_delay_s)
+    signal.unsubscribed = set()
+    signal.run_until(20)
+    assert not signal.list_message_times("cancel") and not signal.list_message_times("request")
+    assert signal.list_open_strategies() == [4]

@@ -151,7 +151,7 @@ def test_stops_are_read_once_however_many_vehicles_name_their_trip(monkeypatch):
     monkeypatch.setattr("polefuse.adapters.priority.trips._read_stop_delay_s", read_delay)
     add_trip_update(feed, "a", stop_time_update=[build_stop(key) for key in range(100)])
     for _ in range(50):
-        add_position(feed, "a", 0, -150, current_stop_sequence=99)
+        add_position(feed, "a", 0, -150, stop_id="unknown")
     assert build_adherence(feed).count_vehicles(START_S) == (50, 50)
     assert read_delay.call_count == 100
 

@@ -6,6 +6,7 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from operator import attrgetter
 from typing import Any, Final, NamedTuple
 
 from google.transit import gtfs_realtime_pb2 as gtfs
@@ -103,6 +104,12 @@ class TripDelays:
         """Return the delay at the vehicle's stop, or the least one if its stop is unknown."""
         if self._update.HasField("delay"):  # It is the present one, and the stops' are predictions.
             return float(self._update.delay)
+        if (sequence := progress.stop_sequence) is not None:  # The usual case reads few stops.
+            updates = self._update.stop_time_update
+            start = max(bisect.bisect(updates, sequence, key=attrgetter("stop_sequence")) - 1, 0)
+            for stop in updates[start : start + 1]:
+                if stop.HasField("stop_sequence") and stop.schedule_relationship != stop.SKIPPED:
+                    return _read_stop_delay_s(stop)
         stops = self._stops
         if stops.sequences and progress.stop_sequence is not None:  # A delay propagates onwards.
             return stops.delays_s[
