@@ -126,6 +126,7 @@ def create_slot(
     slot.trailing_xy_m[0], slot.trailing_xy_m[1] = x_m, y_m
     slot.intersection_row, slot.centre_distance_m = row, distance_m
     slot.duplicate_index, slot.hidden_class_index = NO_SLOT, NO_CLASS
+    slot.enclosing_index = NO_SLOT
     slot.object_id = counters.next_object_id  # modulo 2 ** 32
     counters.next_object_id += REPLICA_COUNT
     counters.slot_limit = max(counters.slot_limit, index + 1)

@@ -45,6 +45,7 @@ _MIN_EXISTENCE: Final = 0.05
 _DUPLICATE_RADIUS_M: Final = 3.0
 # The centres of two touching vehicles of equal size have a body distance of 2.
 _MAX_DUPLICATE_BODY_DISTANCE: Final = 1.2
+_MIN_VEHICLE_SPACING_M: Final = 2.7  # between the centres of a short car and a motorcycle
 _MIN_DUPLICATE_PROBABILITY: Final = 0.08
 _MIN_DUPLICATE_EVIDENCE: Final = -40.0
 # Two road users side by side are at least this many of their mean widths apart.
@@ -77,6 +78,17 @@ def _is_duplicate_vehicle(slot: Block, other: Block, body_distance: Vector) -> M
     squared_limit = _MAX_DUPLICATE_BODY_DISTANCE**2 * probability * other.estimate.existence
     is_inside = (probability > _MIN_DUPLICATE_PROBABILITY) & (body_distance**2 < squared_limit)
     return is_inside & ~are_distinct_vehicles(slot, other)
+
+
+@internal_kernel
+def _may_be_separate(table: SlotTable, slot: Record, other: Record) -> bool:
+    """Return whether only the typical length of other's class makes it enclose a detected slot.
+
+    A pickup is a truck to a detector, and a minibus a bus. existence/duplicates.py then decides.
+    """
+    distance_m = math.hypot(slot.state[X] - other.state[X], slot.state[Y] - other.state[Y])
+    is_assumed = table.parameters[0].reads_detections > 0 and other.size_precisions[0] == 0
+    return bool(is_assumed and distance_m > _MIN_VEHICLE_SPACING_M)
 
 
 @internal_kernel
@@ -169,12 +181,13 @@ def _tabulate_neighbours(workspace: Workspace, slot: Block, indices: Vector, cou
 @internal_kernel
 def _compare_neighbours(
     context: Block, slot: Block, indices: Vector, workspace: Workspace, count: int
-) -> tuple[Vector, Vector, Mask]:
-    """Return the slot that most resembles a duplicate, the stronger one that does, and whether
-    the slot lies inside a stronger vehicle. A lane without such a slot has its own index.
+) -> tuple[Vector, Vector, Vector]:
+    """Return the slot that most resembles a duplicate, the stronger one that does, and the nearest
+    stronger vehicle that encloses the slot. A lane without such a slot has its own index.
     """
     counts = _tabulate_neighbours(workspace, slot, indices, count)
-    nearest_indices, primary_indices, is_inside = indices, indices, indices < 0
+    nearest_indices, primary_indices, enclosing_indices = indices, indices, indices
+    enclosing_m2 = math.inf
     rank, largest_proximity = slot.estimate.existence + slot.support, 0.0
     for position in range(find_largest_lane(counts)):
         is_used = position < counts
@@ -199,8 +212,11 @@ def _compare_neighbours(
         context.weaker_proximity = max(context.weaker_proximity, ~is_stronger * proximity)
         # Of two slots with one rank, the later one stays.
         is_stronger &= (other_rank > rank) | (other_indices > indices)
-        is_inside |= is_stronger & _is_duplicate_vehicle(slot, other, distances[1])
-    return nearest_indices, primary_indices, is_inside
+        is_inside = is_stronger & _is_duplicate_vehicle(slot, other, distances[1])
+        is_inside &= distance_m2 < enclosing_m2
+        enclosing_indices = select_lanes(is_inside, other_indices, enclosing_indices)
+        enclosing_m2 = select_lanes(is_inside, distance_m2, enclosing_m2)
+    return nearest_indices, primary_indices, enclosing_indices
 
 
 @internal_kernel
@@ -209,14 +225,17 @@ def relate_slots(
 ) -> None:
     """Describe the surroundings of the first count slots in context, and remove duplicates."""
     table, lanes = workspace.table, get_lane_indices()
-    nearest, primaries, is_inside = _compare_neighbours(context, slot, indices, workspace, count)
-    lane_mask = pack_mask((nearest != indices) | is_inside)
+    nearest, primaries, enclosing = _compare_neighbours(context, slot, indices, workspace, count)
+    lane_mask = pack_mask((nearest != indices) | (enclosing != indices))
     while lane_mask:
         lane = find_lowest_bit(lane_mask)
         lane_mask &= lane_mask - 1
         index, nearest_index = get_lane(indices, lane), get_lane(nearest, lane)
         record, primary_index = table.slots[index], get_lane(primaries, lane)
-        record.is_active &= not pack_mask(is_inside) >> lane & 1
+        enclosing_index = get_lane(enclosing, lane)
+        if enclosing_index != index:
+            record.is_active &= _may_be_separate(table, record, table.slots[enclosing_index])
+            record.enclosing_index = enclosing_index
         if nearest_index != index:
             shared_count = count_shared_poles(table, index, nearest_index)
             context.shared_pole_count += (lanes == lane) * shared_count / 2

@@ -13,6 +13,7 @@ from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.calibration.sector_calibration import SectorCalibration
+from polefuse.fusion.existence.fields import DeclaredFields
 from polefuse.fusion.existence.model import update_beliefs, update_scores
 from polefuse.fusion.existence.parameters import read_existence_parameters
 from polefuse.fusion.existence.state import allocate_state
@@ -95,6 +96,7 @@ class SectorFusion:
             read_existence_parameters(sections.get("existence", {})),
         )
         self._existence_reference = create_reference(self.existence)
+        self.declared_fields = DeclaredFields(layout.pole_ids.tolist(), self.existence.fields)
         priors = sections.get("calibration", {})
         self.calibration = SectorCalibration(
             layout, priors, workspace.poles, self._reference, self.origin_xy_m

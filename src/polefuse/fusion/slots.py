@@ -244,11 +244,13 @@ SLOT_DTYPE: Final = np.dtype(
         # The nearest stronger slot, and the evidence that both follow one object.
         ("primary_index", np.int32),
         ("duplicate_evidence", np.float32),
+        # With detections, a stronger vehicle whose typical length would enclose it, or NO_SLOT.
+        ("enclosing_index", np.int32),
         # With detections, existence/model.py sets these three.
         ("has_belief", np.int32),
         ("duplicate_index", np.int32),  # a slot that may follow the same road user, or NO_SLOT
         ("hidden_class_index", np.int32),  # of a road user that it may hide, or NO_CLASS
-        ("padding", np.float32, 9),
+        ("padding", np.float32, 8),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64

@@ -373,6 +373,7 @@ class FrameProposer:
                 self._sessions, collection.frame
             )
             pipeline.coverage_maps.fields.set_sensors(sensor_sets)
+            pipeline.fusion.declared_fields.set_sensors(sensor_sets)
             outcome = yield from pipeline.fuse_frame(collection, grants, reason)
             self.outcomes.record_proposal(collection.frame, self._pipeline_settings)
             yield

@@ -15,32 +15,41 @@ Term | Meaning
   slot, within 0 to 6.
 - V: Evidence of motion, from 0 to 6.
 - M: Σ -log(1 - 0.8 v) over the other sensors that miss the slot, where v is a sensor's learned
-  visibility there. A neighbour or a long vehicle in the line of sight leaves a fifth of v. M is at
-  most 1.5 for a standing slot, which a shelter can hide from all of them. For a moving one it
-  counts 1.5-fold. K and V fall by M per second, or by 4 M if the slot stands.
+  visibility there. v is 0 outside the fields that its pole has declared, and where it has seen no
+  traffic. A neighbour or a long vehicle in the line of sight leaves a fifth of v. A shelter or
+  darkness can hide a road user from all other sensors, so M is at most 1.5 if the slot stands or a
+  sensor is confident of it. Otherwise it counts 1.5-fold, up to 8. K and V fall by M per second, or
+  by 4 M if the slot stands.
 - E: Σ -log(1 - P_d) over the images since the last hit, at most 6 per second and sensor. P_d is
   lower for a slot that the sensor has often missed and found again. A lost or ungranted image adds
   nothing.
 - θ, θ₂: 0 and -0.75, which are scores of 0.5 and 0.32. θ is lower for a sensor whose road users
-  score low. Both rise to at most 0.6 for a sensor with many false detections, but only where M > 0.
+  score low. Both rise to at most 0.6 for a sensor with many false detections, but only where a
+  sensor that misses the slot has seen road users of its group.
 - h: 0.4 / (1 + (age / 4 s)²), since a source that has lasted seldom ends in a given image.
 
 The score is P, lowered if the position is unknown: for a single token, for a missed slot with
 metres of uncertainty, and for a fast first step in a standing queue. The part of a score above 0.5
 then shrinks with the position's variance, which ranks the objects.
 
-A standing person whom one sensor steadily scores at 0.5 or more is therefore published where no
-other sensor can see, and from about 0.7 anywhere. That takes two or three images, or up to about 12
-s if the sensor has transient sources with similar scores.
+A sensor is confident of a slot that it has scored for about a second at 0.68 or more, or nearly as
+it scores its road users. The exception is a radar's possible echo: a slot that only it has, below
+its usual scores and below 0.77, that moves along right behind an object that another sensor
+confirms. Misses count against that also where the other sensors have seen no traffic.
+
+A road user whom one sensor steadily scores at 0.5 or more is therefore published where no other
+sensor can see, and from about 0.7 anywhere. That takes two or three images, or up to about 12 s if
+it stands and the sensor has transient sources with similar scores.
 
 What is learned
 ---------------
 
 Per sensor | From
-- Mean and variance of real log-odds, for motor vehicles and for others; P_d: Slots with P > 0.8
-  that have moved or that other sensors support.
-- Visibility, in 32 bearings and 8 ranges, for both groups: The hits and misses of those slots, one
-  per 4 m or 20 s. A cell falls back on its bearing, and that on the sensor.
+- Mean and variance of real log-odds, for motor vehicles and for others; P_d: Slots that have
+  moved or that other sensors support, with P > 0.8 or a confident sensor.
+- Visibility, in 32 bearings and 8 ranges, for both groups: The hits and misses of those slots with
+  a confident sensor, whatever their P, one per 4 m or 20 s. A cell falls back on its bearing, and
+  that on the sensor.
 - Variance of its persistent position errors: Its mean offsets from other sensors in those slots.
 - Mean false log-odds, clutter per image, and g: Slots that ended with misses, without motion or
   support.
@@ -83,6 +92,9 @@ sensors' scatter and persistent errors, and 0.15 s of travel is free.
   while they stand, because two that drive in lockstep are less likely than a wrong survey.
 
 With feature tokens, `neighbours` removes a slot whose poles stay disjoint from those of a stronger
-one. With any tokens, it removes a vehicle inside another. The section `existence` of a bundle's
-`fusion.json` overrides the numbers in `existence/parameters.py`.
+one. With any tokens, it removes a vehicle inside another. A detected one stays if only the other's
+typical length encloses it, and an image of the last 1.5 s had a box for each.
+
+The section `existence` of a bundle's `fusion.json` overrides the numbers in
+`existence/parameters.py`.
 """

@@ -144,6 +144,24 @@ def _has_common_sensor(state: ModelState, index: int, other_index: int) -> bool:
 
 
 @internal_kernel
+def remove_if_enclosed(workspace: Workspace, state: ModelState, index: int) -> None:
+    """Remove slot index if it has an enclosing_index, unless recent images have a box for each."""
+    slot, belief = workspace.table.slots[index], state.beliefs[index]
+    other_index, slot.enclosing_index = np.int64(slot.enclosing_index).item(), NO_SLOT
+    if other_index == NO_SLOT:
+        return
+    frame, is_followed = workspace.table.counters[0].frame, False
+    for view in state.views[index, : belief.view_count]:
+        view_index = find_view(state, other_index, view.sensor_row)
+        if view_index != NO_VIEW and view.support > 0:
+            other = state.views[other_index, view_index]
+            is_followed |= other.support > 0
+            if view.hit_frame == other.hit_frame:
+                belief.joint_frame = view.hit_frame
+    slot.is_active &= is_followed and 0 <= count_frames(belief.joint_frame, frame) <= _RECENT_FRAMES
+
+
+@internal_kernel
 def update_duplicate(workspace: Workspace, state: ModelState, index: int) -> int:
     """Set slot index's duplicate_log_odds and duplicate_index. Return its likeliest original."""
     slots, grid, frame = workspace.table.slots, workspace.grid, workspace.table.counters[0].frame

@@ -10,7 +10,7 @@ from polefuse.fusion.existence.classes import (
     estimate_class,
     find_rival_class,
 )
-from polefuse.fusion.existence.duplicates import update_duplicate
+from polefuse.fusion.existence.duplicates import remove_if_enclosed, update_duplicate
 from polefuse.fusion.existence.odds import MIN_CLUTTER_LOG_ODDS, add_coincidence, estimate_existence
 from polefuse.fusion.existence.sensors import record_image, record_token
 from polefuse.fusion.existence.splits import check_split
@@ -148,6 +148,7 @@ def _update_scores(workspace: Workspace, state: ModelState) -> None:
     for index, belief in enumerate(state.beliefs[: table.counters[0].slot_limit]):
         prefetch_belief(workspace, state, index + _PREFETCH_DISTANCE)
         if belief.is_active:
+            remove_if_enclosed(workspace, state, index)
             slot, original_index = table.slots[index], update_duplicate(workspace, state, index)
             estimate_existence(workspace, state, index)
             if belief.duplicate_log_odds > state.parameters[0].merge_log_odds:

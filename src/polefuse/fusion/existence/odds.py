@@ -111,12 +111,12 @@ def _weigh_score(view: Record, threshold: float, parameters: Record) -> float:
 def _compute_threshold_shift(state: ModelState, belief: Record, view: Record) -> float:
     """Return how much higher than usual the scores of the sensor's permanent sources can be.
 
-    It is 0 where no other sensor can see, so a waiting person there needs only a score of 0.5.
+    It is 0 where no other sensor has seen such road users, so a person there needs only 0.5.
     """
     sensor, parameters = state.sensors[view.sensor_row], state.parameters[0]
     middle = get_real_mean(sensor, belief.category, parameters) + get_false_mean(sensor, parameters)
     weight = sensor.false_moments[0] / (sensor.false_moments[0] + parameters.threshold_false_count)
-    weight *= 1 - math.exp(-belief.miss_evidence / parameters.threshold_miss_evidence)
+    weight *= 1 - math.exp(-belief.familiar_evidence / parameters.threshold_miss_evidence)
     return float(weight * min(max(middle / 2, 0.0), parameters.max_threshold_shift))
 
 

@@ -72,7 +72,13 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     max_visibility: Fraction = 0.8
     miss_time_s: Positive = 0.4
     moving_miss_factor: Positive = 1.5
+    # One cause can hide a road user from all other sensors: a shelter if it stands, and darkness
+    # or its class also if it moves. The first limit also applies from confident_log_odds.
     max_standing_miss_evidence: Positive = 1.5
+    max_moving_miss_evidence: Positive = 8.0
+    confident_log_odds: LogOdds = 0.75  # or confidence_margin below a sensor's road users
+    confidence_margin: Positive = 0.4  # confidence falls to 0 over this range
+    min_witness_count: Positive = 0.5  # road users that a sensor must have seen there
 
     # The evidence of motion, per metre, and its limit against each kind of false source.
     motion_slope: Positive = 1.5

@@ -217,3 +217,12 @@ def get_visibility(sensor: Record, category: int, offset_m: complex) -> float:
     share = _shrink_share(sensor.total_counts[category], _PRIOR_VISIBILITY)
     share = _shrink_share(sensor.bearing_counts[category, bearing_bin], share)
     return _shrink_share(sensor.cell_counts[category, bearing_bin, range_bin], share)
+
+
+@internal_kernel
+def count_seen_users(sensor: Record, category: int, offset_m: complex) -> float:
+    """Return how many road users the sensor has had at offset_m, or just beyond on that bearing."""
+    (bearing_bin, range_bin), count = _find_cell(offset_m), 0.0
+    for index in range(range_bin, min(range_bin + 2, RANGE_BIN_COUNT)):
+        count += sensor.cell_counts[category, bearing_bin, index, 1]
+    return count

@@ -13,6 +13,8 @@ MAX_VIEWS: Final = MAX_LINKS * SENSORS_PER_POLE
 NO_VIEW: Final = -1
 NO_TOKEN: Final = -1
 RANGE_BIN_COUNT: Final = 8
+FIELD_POLYGON_COUNT: Final = 8  # per kind of road user: one for each sensor of a pole
+FIELD_CORNER_COUNT: Final = 12
 CATEGORY_COUNT: Final = 2  # motor vehicles, and other road users
 BELIEF_HISTORY_FIELDS: Final = ("corroboration", "motion_evidence")
 VIEW_HISTORY_FIELDS: Final = ("mean_log_odds", "score_weight", "detection_counts")
@@ -46,6 +48,17 @@ SENSOR_DTYPE: Final = np.dtype(
     align=True,
 )
 
+# What one pole has declared, for vehicles and for pedestrians.
+FIELD_DTYPE: Final = np.dtype(
+    [
+        ("is_declared", np.bool_),  # by all of its sensors
+        ("polygon_counts", np.int32, 2),
+        # Pole-local. A shorter polygon repeats its last corner.
+        ("corners_m", np.complex64, (2, FIELD_POLYGON_COUNT, FIELD_CORNER_COUNT)),
+    ],
+    align=True,
+)
+
 # What one sensor has reported about one slot.
 VIEW_DTYPE: Final = np.dtype(
     [
@@ -63,6 +76,7 @@ VIEW_DTYPE: Final = np.dtype(
         ("reliability", np.float32),  # of its labels, from that mean; see classes.py
         ("support", np.float32),  # evidence that it follows the slot, and did not hit it by chance
         ("miss_evidence", np.float32),  # against a road user, from its recent images
+        ("is_familiar", np.bool_),  # at its newest miss, it had seen that category there
         ("label_evidence", np.float32, CLASS_COUNT),  # in seconds of labels; at least 0
         # Per axis: the stated variance of its newest token, and its sensor's scatter.
         *((name, np.float32) for name in ("variance_m2", "scatter_m2")),
@@ -78,6 +92,7 @@ BELIEF_DTYPE: Final = np.dtype(
     [
         ("is_active", np.bool_),
         ("contradicts_traffic", np.bool_),  # its first steps have
+        ("is_confident", np.bool_),  # a sensor reports it like a road user, whatever others do
         ("view_count", np.int32),
         ("birth_frame", np.int32),
         ("inherited_age_s", np.float32),  # from a history, before birth_frame
@@ -96,6 +111,8 @@ BELIEF_DTYPE: Final = np.dtype(
         ("category", np.int32),  # 0 for a motor vehicle, and otherwise 1
         ("label_counts", np.float32, CLASS_COUNT),  # of its cameras' recent likely tokens
         ("miss_evidence", np.float32),  # of all views but the owner
+        ("familiar_evidence", np.float32),  # the part of the views that are is_familiar, unlimited
+        ("joint_frame", np.int32),  # the newest image with it and an enclosing vehicle
         ("real_probability", np.float32),
     ],
     align=True,
@@ -117,6 +134,7 @@ class ModelState(NamedTuple):
     """The state of one sector."""
 
     sensors: RecordArray  # [pole * SENSORS_PER_POLE + sensor] of SENSOR_DTYPE
+    fields: RecordArray  # [pole] of FIELD_DTYPE
     beliefs: RecordArray  # [slot] of BELIEF_DTYPE
     views: RecordArray  # [slot, MAX_VIEWS] of VIEW_DTYPE
     histories: RecordArray  # [slot count] of HISTORY_DTYPE, in no order
@@ -130,6 +148,7 @@ def allocate_state(pole_count: int, slot_count: int, parameters: RecordArray) ->
     sensors["period_s"] = FRAME_PERIOD_S
     return ModelState(
         sensors,
+        np.zeros(pole_count, FIELD_DTYPE),
         np.zeros(slot_count, BELIEF_DTYPE),
         allocate_pages(slot_count * MAX_VIEWS, VIEW_DTYPE).reshape(-1, MAX_VIEWS),
         np.zeros(slot_count, HISTORY_DTYPE),

@@ -120,7 +120,8 @@ def is_proven(belief: Record) -> bool:
 @internal_kernel
 def is_teaching(belief: Record) -> bool:
     """Return whether the slot is an example of a road user for its sensors to learn from."""
-    return bool(is_proven(belief) and belief.real_probability > _MIN_TEACHING_PROBABILITY)
+    is_likely = belief.is_confident or belief.real_probability > _MIN_TEACHING_PROBABILITY
+    return bool(is_proven(belief) and is_likely)
 
 
 @internal_kernel

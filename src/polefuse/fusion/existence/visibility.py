@@ -3,13 +3,19 @@
 import math
 from typing import Final
 
-from polefuse.constants import BUS, CAR
-from polefuse.fusion.existence.sensors import get_visibility, record_visibility
+from polefuse.constants import BUS, CAR, PEDESTRIAN
+from polefuse.fusion.existence.fields import is_in_field
+from polefuse.fusion.existence.sensors import (
+    count_seen_users,
+    get_real_mean,
+    get_visibility,
+    record_visibility,
+)
 from polefuse.fusion.existence.state import ModelState
-from polefuse.fusion.existence.views import get_moving_share, get_position, is_teaching
+from polefuse.fusion.existence.views import get_moving_share, get_position, is_proven
 from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.grid import find_neighbours
-from polefuse.fusion.slots import SENSORS_PER_POLE, VX, VY, X, Y
+from polefuse.fusion.slots import SENSORS_PER_POLE, VX, VY, Record, X, Y
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 
@@ -20,6 +26,17 @@ _OCCLUDER_RADIUS_M: Final = 14.0  # how far a truck or a bus can hide a road use
 _OCCLUDER_MARGIN_M: Final = 0.5
 _ADJACENT_M: Final = 2.0  # a detector may merge the boxes of closer road users
 _OCCLUDED_SHARE: Final = 0.8
+_ECHO_WIDTH_M: Final = 1.5  # across the line of sight to the object that it repeats
+_MIN_ECHO_SPEED_SHARE: Final = 0.7
+_MAX_ECHO_LOG_ODDS: Final = 1.2
+# A sensor is confident only after this support, and this many independent scores.
+_MIN_CONFIDENT_SUPPORT: Final = 3.0
+_MIN_CONFIDENT_WEIGHT: Final = 3.0
+
+
+@internal_kernel
+def _compute_sight(position_m: complex, pole_m: complex) -> complex:
+    return complex((pole_m - position_m) * (1 / (measure_length(pole_m - position_m) + 1e-6)))
 
 
 @internal_kernel
@@ -27,7 +44,7 @@ def _is_occluded(workspace: Workspace, index: int, pole_m: complex, neighbour_co
     """Return whether one of grid.neighbours can hide slot index from a sensor at pole_m."""
     slots = workspace.table.slots
     position_m = get_position(slots[index])
-    sight = (pole_m - position_m) * (1 / (measure_length(pole_m - position_m) + 1e-6))
+    sight = _compute_sight(position_m, pole_m)
     for other_index in workspace.grid.neighbours[:neighbour_count]:
         other = slots[other_index].estimate
         offset_m = (get_position(slots[other_index]) - position_m) * sight.conjugate()
@@ -40,35 +57,112 @@ def _is_occluded(workspace: Workspace, index: int, pole_m: complex, neighbour_co
 
 
 @internal_kernel
-def update_visibility(workspace: Workspace, state: ModelState, index: int) -> None:
-    """Update the views' miss_evidence, and let a real slot teach its sensors where they can see."""
-    slot, belief = workspace.table.slots[index], state.beliefs[index]
-    parameters, neighbour_count = state.parameters[0], -1
-    speed_m_s, belief.miss_evidence = measure_length(complex(slot.state[VX], slot.state[VY])), 0.0
+def _measure_confidence(state: ModelState, index: int) -> float:
+    """Return how steadily and highly the best sensor scores slot index, from 0 to 1.
+
+    It does not depend on the misses of other sensors.
+    """
+    belief, parameters, confidence = state.beliefs[index], state.parameters[0], 0.0
     for view_index, view in enumerate(state.views[index, : belief.view_count]):
-        sensor, weight, evidence = state.sensors[view.sensor_row], view.hit + view.miss, 0.0
+        if view.support >= _MIN_CONFIDENT_SUPPORT or view_index == belief.owner_index:
+            real_mean = get_real_mean(state.sensors[view.sensor_row], belief.category, parameters)
+            threshold = min(parameters.confident_log_odds, real_mean - parameters.confidence_margin)
+            share = min(1 + (view.mean_log_odds - threshold) / parameters.confidence_margin, 1.0)
+            confidence = max(
+                confidence, share * min(view.score_weight / _MIN_CONFIDENT_WEIGHT, 1.0)
+            )
+    return confidence
+
+
+@internal_kernel
+def _limit_misses(state: ModelState, slot: Record, evidence: float, confidence: float) -> float:
+    """Return the worth of misses that would be worth evidence if they were independent."""
+    parameters, share = state.parameters[0], get_moving_share(slot) * (1 - confidence)
+    limit = parameters.max_standing_miss_evidence
+    # A moving road user leaves an occlusion, so the same misses say more about it.
+    moving = min(evidence * parameters.moving_miss_factor, parameters.max_moving_miss_evidence)
+    return float(share * moving + (1 - share) * limit * math.tanh(evidence / limit))
+
+
+@internal_kernel
+def _may_be_echo(workspace: Workspace, state: ModelState, index: int) -> bool:
+    """Return whether only a radar has slot index, weakly, and right behind a confirmed object."""
+    slots, belief, parameters = workspace.table.slots, state.beliefs[index], state.parameters[0]
+    owner = state.views[index, belief.owner_index]
+    if owner.sensor_row % SENSORS_PER_POLE == 0 or belief.corroboration > 0:
+        return False
+    real_mean = get_real_mean(state.sensors[owner.sensor_row], belief.category, parameters)
+    if owner.mean_log_odds > min(real_mean - parameters.confidence_margin, _MAX_ECHO_LOG_ODDS):
+        return False
+    pole, slot = workspace.poles[owner.sensor_row // SENSORS_PER_POLE], slots[index]
+    sight, is_behind = _compute_sight(get_position(slot), complex(pole.x_m, pole.y_m)), False
+    count = find_neighbours(workspace.grid, slot.state[X], slot.state[Y], _OCCLUDER_RADIUS_M, 0.5)
+    for other_index in workspace.grid.neighbours[:count]:
+        other = slots[other_index]
+        offset_m = (get_position(other) - get_position(slot)) * sight.conjugate()
+        is_between = offset_m.real > _ADJACENT_M and abs(offset_m.imag) < _ECHO_WIDTH_M
+        # An echo stays on that line of sight, so it is at least as fast.
+        product = slot.state[VX] * other.state[VX] + slot.state[VY] * other.state[VY]
+        is_between &= product >= _MIN_ECHO_SPEED_SHARE * (
+            other.state[VX] ** 2 + other.state[VY] ** 2
+        )
+        is_behind |= is_between and state.beliefs[other_index].corroboration > 0
+    return is_behind
+
+
+@internal_kernel
+def _compute_visibility(
+    workspace: Workspace, state: ModelState, index: int, view: Record, is_echo: bool
+) -> float:
+    """Return the share of its images in which the view's sensor should have slot index.
+
+    That is 0 outside its declared field. Unless is_echo, it is also 0 where it has seen no traffic.
+    """
+    slot, category = workspace.table.slots[index], state.beliefs[index].category
+    sensor, pole_row = state.sensors[view.sensor_row], view.sensor_row // SENSORS_PER_POLE
+    pole, min_count = workspace.poles[pole_row], state.parameters[0].min_witness_count
+    offset_m = get_position(slot) - complex(pole.x_m, pole.y_m)
+    count = count_seen_users(sensor, category, offset_m)
+    view.is_familiar = count >= min_count
+    count += count_seen_users(sensor, 1 - category, offset_m) + is_echo * min_count
+    is_pedestrian = slot.estimate.class_index == PEDESTRIAN
+    if count == 0 or not is_in_field(state.fields[pole_row], pole, offset_m, is_pedestrian):
+        return 0.0
+    return float(get_visibility(sensor, category, offset_m) * min(count / min_count, 1.0))
+
+
+@internal_kernel
+def update_visibility(workspace: Workspace, state: ModelState, index: int) -> None:
+    """Update the views' miss_evidence, and let a confident slot teach where sensors can see."""
+    slot, belief = workspace.table.slots[index], state.beliefs[index]
+    parameters, neighbour_count, total = state.parameters[0], -1, 0.0
+    speed_m_s, belief.familiar_evidence = measure_length(complex(slot.state[VX], slot.state[VY])), 0
+    is_echo = _may_be_echo(workspace, state, index)
+    confidence = 0.0 if is_echo else _measure_confidence(state, index)
+    is_present = belief.departure_evidence < 1 and belief.duplicate_log_odds < -1
+    belief.is_confident = is_present and confidence == 1
+    for view_index, view in enumerate(state.views[index, : belief.view_count]):
+        sensor, weight = state.sensors[view.sensor_row], view.hit + view.miss
         pole = workspace.poles[view.sensor_row // SENSORS_PER_POLE]
-        pole_m = complex(pole.x_m, pole.y_m)
-        offset_m = get_position(slot) - pole_m
+        pole_m, visibility, evidence = complex(pole.x_m, pole.y_m), 0.0, 0.0
         is_witness = sensor.has_tokens and not pole.is_doubtful
         if view.miss > 0 and is_witness and belief.corroboration < 2 * parameters.max_support:
+            visibility = _compute_visibility(workspace, state, index, view, is_echo)
+        if visibility > 0:
             if neighbour_count < 0:
                 x_m, y_m = slot.state[X], slot.state[Y]
                 neighbour_count = find_neighbours(workspace.grid, x_m, y_m, _OCCLUDER_RADIUS_M, 0.5)
             is_occluded = _is_occluded(workspace, index, pole_m, neighbour_count)
-            visibility = get_visibility(sensor, belief.category, offset_m)
             visibility *= parameters.max_visibility * (1 - _OCCLUDED_SHARE * is_occluded)
             evidence = -math.log(1 - visibility)
         gain = weight * min(sensor.period_s / parameters.miss_time_s, 1.0)
         view.miss_evidence += gain * (evidence - view.miss_evidence)
-        belief.miss_evidence += view.miss_evidence * (view_index != belief.owner_index)
-        if weight > 0 and is_teaching(belief):
+        if view_index != belief.owner_index:
+            total += view.miss_evidence
+            belief.familiar_evidence += view.miss_evidence * view.is_familiar
+        if weight > 0 and belief.is_confident and is_proven(belief):
             weight *= sensor.period_s * (speed_m_s / _OPPORTUNITY_M + 1 / _OPPORTUNITY_S)
-            record_visibility(sensor, belief.category, offset_m, view.hit, weight)
-    # A moving road user leaves an occlusion, so the same misses say more about it.
-    share = get_moving_share(slot)
-    moving = belief.miss_evidence * parameters.moving_miss_factor
-    standing = parameters.max_standing_miss_evidence * math.tanh(
-        belief.miss_evidence / parameters.max_standing_miss_evidence
-    )
-    belief.miss_evidence = share * moving + (1 - share) * standing
+            record_visibility(
+                sensor, belief.category, get_position(slot) - pole_m, view.hit, weight
+            )
+    belief.miss_evidence = _limit_misses(state, slot, total, confidence)
