@@ -171,7 +171,8 @@ class SectorPipeline:
         self._resume_from_decided(frame)
         yield
         self._observe_late_uploads()
-        if collection.log or self._fused_frame is None:
+        is_first = self._fused_frame is None
+        if collection.log or is_first:
             self._active_frame, self._is_idle = frame, False
         self._fused_frame = frame
         self._closed.append((collection, plan))
@@ -222,6 +223,12 @@ class SectorPipeline:
         if (has_omission := self._omissions.find_omissions(batch, coverage, fused)).any():
             reasons[has_omission & (reasons == NOT_IMPAIRED)] = ImpairmentReason.TRUNCATED
             fused.is_incomplete[self.layout.pole_intersection_rows[has_omission]] = True
+        if is_first or not self.fusion.pole_weights.all():  # The first call loads a kernel.
+            proposals, log_odds = (
+                self.fusion.calibration.list_proposals(),
+                self._bundle.object_log_odds,
+            )
+            self.coverage_maps.withdraw_claims(batch, log_odds, proposals, fused.objects)
         outcome = self._build_outcome(
             frame, uploads, fused, evidence._replace(reasons=reasons), reason
         )

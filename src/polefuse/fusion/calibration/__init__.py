@@ -21,7 +21,7 @@ Situation | Until then
   objects there or none at all: It is doubtful.
 
 Results name excluded and doubtful poles, and do not count their views as observed. What only an
-excluded pole sees is missing until its proposal is accepted. Each result also has a
+excluded pole sees is unobserved until its proposal is accepted. Each result also has a
 `survey_status`. Two poles that are over 1.5 m apart are reported even if their corrections
 reconcile them.
 
@@ -38,6 +38,9 @@ In each frame:
   landmarks, and its next sightings are tested against them for up to 2.5 s. A turn, a shift or a
   delay is accepted at log-odds of 6.5. A knock is applied, and refined for 5 s. A delay of 0.23 to
   2 s needs another pole's confirmation, and becomes a proposal.
+- Review a knock. Module: `knock_review`. Without a partner, a knocked pole's sightings are tested
+  against the earlier paths of its road users. It is doubtful after a silence of 6 s until they
+  confirm the knock, and the knock ends once they fit the accepted pose instead.
 - Ask witnesses. Module: `witnesses`. The other poles' newest sightings confirm or refute a jump.
   They also readmit an excluded pole that fits its accepted values again.
 - Compare. Module: `comparison`, `matching`, `agreement`. All sightings of an intersection are
@@ -48,6 +51,8 @@ In each frame:
   two others agree, in seven of 32 directions, or if its objects report a speed but stay in place. A
   pole that has never agreed may watch other lanes, so it must lack them on the paths of its own
   road users, unless its objects form no tracks.
+- Test single sensors. Module: `turned_sensors`. A pole is also excluded as inconsistent if, in some
+  directions, it keeps reporting its partners' road users turned by one angle.
 - Learn the view. Module: `field_of_view`. Detections and misses by bearing tell the filter where a
   camera's silence means nothing.
 
@@ -117,6 +122,8 @@ Limits
 - A knock needs about four objects in view, and more if no other pole sees them. One during a gap of
   over 2.5 s, or one that shifts all objects along a carriageway, may be the traffic's own motion.
   It then becomes a proposal, if other poles see the same road users.
+- One sensor of a pole that turns by about 5° or less may stay unnamed, since the correction of the
+  whole pole divides the error between its sensors.
 - The test for a knock is statistical. Only an inertial sensor on the pole would make it independent
   of traffic.
 - Published ellipses are lengthened along the velocity for an unobserved latency of up to about 150

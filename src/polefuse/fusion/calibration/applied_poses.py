@@ -12,6 +12,7 @@ from typing import Final
 
 from polefuse.fusion.calibration.agreement import get_pair
 from polefuse.fusion.calibration.field_of_view import publish_visibilities
+from polefuse.fusion.calibration.knock_review import KNOCK_SETTLING_FRAMES
 from polefuse.fusion.calibration.state import (
     HEADING,
     LATENCY,
@@ -36,8 +37,6 @@ MAX_CORRECTION_M: Final = 1.5
 MAX_LATENCY_CORRECTION_S: Final = 0.1  # the same distance at 15 m/s
 # With r the relative scale and t the turn, |(1 + r) exp(i t) - 1| <= sqrt(1 + r) hypot(r, t).
 _LEVER_MARGIN: Final = math.sqrt(1 + MAX_CORRECTION_M / LIMIT_RANGE_M)
-# For this long, the other poles refine a knock, which the pole's own view gives only roughly.
-_KNOCK_SETTLING_FRAMES: Final = 50
 _ASSESSMENT_PERIOD_FRAMES: Final = 20
 _REASSESSED_M: Final = 0.25  # the change of a limited estimate that needs another assessment
 TYPICAL_SPEED_M_S: Final = 10.0
@@ -81,7 +80,7 @@ def _settle_knock(group: Record, monitor: Record, member: int, frame: int) -> bo
     if not monitor.knock.any():
         return False
     x_m, y_m, turn_rad = monitor.knock[X], monitor.knock[Y], monitor.knock[HEADING]
-    if 0 <= frame - monitor.knock_frame < _KNOCK_SETTLING_FRAMES and not monitor.has_proposal:
+    if 0 <= frame - monitor.knock_frame < KNOCK_SETTLING_FRAMES and not monitor.has_proposal:
         x_m += _measure_deviation(group, monitor, member, X)
         y_m += _measure_deviation(group, monitor, member, Y)
         turn_rad += _measure_deviation(group, monitor, member, HEADING)
@@ -211,7 +210,12 @@ def apply_group(
         monitor.is_excluded, pole.weight = is_excluded, not is_excluded
         is_faulty = is_excluded or has_knock or monitor.has_proposal or monitor.is_doubtful
         if is_faulty or monitor.is_faulty:
-            pole.is_doubtful = monitor.is_doubtful and not is_excluded
+            review = state.reviews[row]
+            review.is_doubtful &= has_knock
+            review.heard_frame *= has_knock
+            review.point_count *= has_knock
+            review.repair_evidence *= has_knock
+            pole.is_doubtful = (monitor.is_doubtful or review.is_doubtful) and not is_excluded
             state.sector[0].fault_revision += 1
         monitor.is_faulty = is_faulty
         group.needs_assessment |= is_faulty or monitor.is_ambiguous

@@ -27,12 +27,14 @@ from polefuse.fusion.calibration.agreement import (
 from polefuse.fusion.calibration.applied_poses import apply_group
 from polefuse.fusion.calibration.collection import collect_sightings
 from polefuse.fusion.calibration.health import check_members
+from polefuse.fusion.calibration.knock_review import check_silence, review_knock
 from polefuse.fusion.calibration.knocks import STORM_RETENTION, run_trials
 from polefuse.fusion.calibration.least_squares import pool_biases, refine_estimate
 from polefuse.fusion.calibration.matching import list_rows, match_sightings, project_sightings
 from polefuse.fusion.calibration.noise import update_noise
 from polefuse.fusion.calibration.sighting_log import log_sightings
 from polefuse.fusion.calibration.state import CalibrationState
+from polefuse.fusion.calibration.turned_sensors import check_sensors
 from polefuse.fusion.calibration.witnesses import check_repair
 from polefuse.fusion.interface import Coverage
 from polefuse.fusion.slots import Record, RecordArray
@@ -52,6 +54,7 @@ _SETTLED_UPDATE_COUNT: Final = 12
 _SETTLED_PERIOD_COUNT: Final = 3  # between comparisons
 _MAX_ANOMALY_EXCESS: Final = 3.0
 _ALERT_FRAMES: Final = 12
+_SUSPECT_FRAMES: Final = 50  # for which a group stays alert after evidence of a turned sensor
 _MOVEMENT_MEMORY_S: Final = 40.0
 _RELATIVE: Final = int(SurveyStatus.RELATIVE)
 
@@ -79,6 +82,8 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         usable_mask |= is_usable << member
         if not monitor.is_faulty:
             _expire_movement(group, member, elapsed_s)
+    if check_sensors(state, group):
+        group.alert_end_frame = frame + _SUSPECT_FRAMES
     check_members(scene, group, state.sector[0], monitors, state.logs, fused_mask, elapsed_s)
     interval = frame - group.updated_frame
     is_converged = estimate.update_count >= CONVERGED_UPDATE_COUNT
@@ -91,6 +96,9 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         refine_estimate(scene, group, sightings, usable_mask, interval_s)
         suspect_latencies(group)
         group.updated_frame = frame
+    for member, row in enumerate(group.pole_rows[: group.member_count]):
+        if monitors[row].is_faulty and monitors[row].knock.any():
+            review_knock(state, group, member)
     group.compared_frame = frame
 
 
@@ -151,6 +159,8 @@ def observe_groups(
             collect_sightings(state, group, row, workspace, coverage, is_due)
         for member in range(group.member_count):
             pole, monitor = poles[rows[member]], state.monitors[rows[member]]
+            if monitor.is_faulty and monitor.knock.any():
+                group.is_changed |= check_silence(state.reviews[rows[member]], monitor, frame)
             if monitor.upload_frame == frame and pole.weight > 0:
                 if run_trials(state, group, member, pole, workspace.table.slots):
                     _alert_group(group, frame)

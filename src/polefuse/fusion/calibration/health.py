@@ -168,7 +168,7 @@ def _update_consistency(
         evidence = monitor.miss_evidence[index] * remaining / (total + 1e-6)
         monitor.miss_evidence[index] = evidence * (evidence > 1e-4)
     threshold = _RECOVERED_EVIDENCE if monitor.is_inconsistent else _INCONSISTENT_EVIDENCE
-    monitor.is_inconsistent = remaining > threshold
+    monitor.is_inconsistent = remaining > threshold or monitor.has_turned_sensor
 
 
 @kernel

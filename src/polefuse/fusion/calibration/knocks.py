@@ -164,6 +164,7 @@ def _test_motion(state: CalibrationState, group: Record, member: int, trial: Rec
     else:
         monitor.knock_frame, monitor.missed_counts[:] = scene.frame, 0.0
         state.sector[0].knock_count += 1
+        state.reviews[group.pole_rows[member]].repair_evidence = 0.0
     monitor.log_count = 0
     reset_estimate(group)
     return True

@@ -29,12 +29,15 @@ from polefuse.fusion.calibration.state import (
     MONITOR_DTYPE,
     POINT_DTYPE,
     POSE_COUNT,
+    REVIEW_DTYPE,
     SCENE_DTYPE,
     SECTOR_DTYPE,
     SIGHTING_DTYPE,
     TRACK_DTYPE,
     TRIAL_DTYPE,
     TRIALS_PER_POLE,
+    TURN_BIN_COUNT,
+    WEDGE_COUNT,
     CalibrationState,
     X,
     Y,
@@ -93,6 +96,8 @@ class SectorCalibration:
             tracks=np.zeros((layout.pole_count, TOKENS_PER_POLE), TRACK_DTYPE),
             trials=np.zeros((layout.pole_count, TRIALS_PER_POLE), TRIAL_DTYPE),
             logs=np.frombuffer(log_memory, POINT_DTYPE).reshape(-1, LOG_LENGTH),
+            reviews=np.zeros(layout.pole_count, REVIEW_DTYPE),
+            turn_sums=np.zeros((layout.pole_count, WEDGE_COUNT, TURN_BIN_COUNT), np.float32),
             variance_priors=prior_values[:, ERROR_COUNT].copy(),
             scene=np.zeros(1, SCENE_DTYPE),
         )
@@ -171,6 +176,11 @@ class SectorCalibration:
                 revision,
             )
         return self._pose_errors
+
+    def list_proposals(self) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+        """Return the estimated errors [pole, ERROR_COUNT], and whether they exclude each pole."""
+        errors = self._state.groups["estimate"]["errors"][self._pole_index]
+        return errors, np.array(self._state.monitors["is_rejected"])
 
     def list_survey_statuses(self) -> NDArray[np.uint8]:
         """Return the SurveyStatus of each intersection."""

@@ -7,6 +7,7 @@ adds the fine estimates of all poles, which a new owner can also learn again.
 import hashlib
 from typing import Final
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -22,7 +23,11 @@ from polefuse.fusion.calibration.state import (
     ERROR_COUNT,
     FAULT_FLAGS,
     MAX_MEMBERS,
+    MAX_PATH_POINTS,
     POSE_COUNT,
+    REVIEW_DTYPE,
+    TURN_BIN_COUNT,
+    WEDGE_COUNT,
     CalibrationState,
 )
 from polefuse.fusion.poles import BEARING_BIN_COUNT
@@ -60,6 +65,16 @@ _SNAPSHOT_DTYPE: Final = np.dtype(
         *_FINE_FIELDS,
     ]
 )
+# Only for the poles that have a knock or a turned sensor.
+_TEST_DTYPE: Final = np.dtype(
+    [
+        ("key", "<u8"),
+        *((name, REVIEW_DTYPE[name]) for name in REVIEW_DTYPE.names or ()),
+        ("has_turned_sensor", "?"),
+        ("turn_sums", "<f2", (WEDGE_COUNT, TURN_BIN_COUNT)),
+    ]
+)
+_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes])
 
 
 def hash_rows(rows: NDArray[np.generic], dtype: str) -> NDArray[np.unsignedinteger]:
@@ -115,7 +130,9 @@ class SnapshotCodec:
     def pack_faults(self) -> bytes:
         """Return a record for each pole that is excluded, doubtful, knocked or has a proposal."""
         rows = np.flatnonzero(self._state.monitors["is_faulty"])
-        return self._build_records(rows, _FAULT_DTYPE).tobytes()
+        records = self._build_records(rows, _FAULT_DTYPE)
+        records["is_doubtful"] |= self._state.reviews["is_doubtful"][rows]
+        return records.tobytes()
 
     def pack_state(self) -> bytes:
         """Return the estimates and faults of all poles."""
@@ -125,7 +142,7 @@ class SnapshotCodec:
         records["sector_log_variance"] = state.sector["log_variance"]
         for name, *_ in _FINE_FIELDS:
             records[name] = state.monitors[name]
-        return records.tobytes()
+        return msgspec.msgpack.encode((records.tobytes(), self._pack_tests()))
 
     def restore_faults(self, content: bytes) -> list[int]:
         """Replace all faults by those of pack_faults. Return the rows of the changed groups."""
@@ -135,6 +152,10 @@ class SnapshotCodec:
         cleared_rows = np.setdiff1d(np.flatnonzero(monitors["is_faulty"]), rows)
         self._clear_faults(cleared_rows)
         self._restore_records(rows, records)
+        # A doubt about a pole without partners concerns its knock.
+        is_reviewed = (records["verified_mask"] == 0) & ~records["has_proposal"]
+        self._state.reviews["is_doubtful"][rows] = is_reviewed & records["is_doubtful"]
+        monitors["is_doubtful"][rows[is_reviewed & records["knock"].any(axis=1)]] = False
         # A snapshot may be older than the fault, whose flag would end without its evidence.
         for name, evidence in (
             ("is_inconsistent", "miss_evidence"),
@@ -145,7 +166,11 @@ class SnapshotCodec:
 
     def restore_state(self, snapshot: bytes) -> list[int]:
         """Adopt the records of pack_state that apply. Return the rows of the changed groups."""
-        decoded = match_records(snapshot, _SNAPSHOT_DTYPE, self._keys)
+        try:
+            content, tests = _SNAPSHOT_DECODER.decode(snapshot)
+        except msgspec.DecodeError:
+            return []
+        decoded = match_records(content, _SNAPSHOT_DTYPE, self._keys)
         if decoded is None or not len(decoded[0]):
             return []
         (rows, records), state = decoded, self._state
@@ -156,6 +181,7 @@ class SnapshotCodec:
         for name, *_ in _FINE_FIELDS:
             state.monitors[name][rows] = records[name]
         self._restore_records(rows, records)
+        self._restore_tests(rows, tests)
         group_rows = self._restart_groups(rows)
         is_sound = np.zeros(len(self._keys), np.bool_)
         is_sound[rows] = (records["group_key"] == self._group_keys[rows]) & (
@@ -166,6 +192,34 @@ class SnapshotCodec:
         for group_row in np.setdiff1d(group_rows, self._group_rows[~is_sound]).tolist():
             _settle_group(state.groups[group_row])
         return group_rows
+
+    def _pack_tests(self) -> bytes:
+        state, has_turned_sensor = self._state, self._state.monitors["has_turned_sensor"]
+        rows = np.flatnonzero(has_turned_sensor | state.monitors["knock"].any(axis=1))
+        records = np.zeros(len(rows), _TEST_DTYPE)
+        records["key"], records["turn_sums"] = self._keys[rows], state.turn_sums[rows]
+        records["has_turned_sensor"] = has_turned_sensor[rows]
+        for name in REVIEW_DTYPE.names or ():
+            records[name] = state.reviews[name][rows]
+        return records.tobytes()
+
+    def _restore_tests(self, restored_rows: NDArray[np.int64], content: bytes) -> None:
+        self._clear_turns(restored_rows)
+        if (decoded := match_records(content, _TEST_DTYPE, self._keys)) is None:
+            return
+        (rows, records), state = decoded, self._state
+        state.turn_sums[rows] = records["turn_sums"]
+        state.monitors["turn_peaks"][rows] = records["turn_sums"].max(axis=2)
+        state.monitors["has_turned_sensor"][rows] = records["has_turned_sensor"]
+        for name in REVIEW_DTYPE.names or ():
+            state.reviews[name][rows] = records[name]
+        state.reviews["point_count"][rows] = records["point_count"].clip(0, MAX_PATH_POINTS)
+
+    def _clear_turns(self, rows: NDArray[np.int64]) -> None:
+        monitors = self._state.monitors
+        rows = rows[monitors["turn_peaks"][rows].any(axis=1)]
+        self._state.turn_sums[rows] = monitors["turn_peaks"][rows] = 0
+        monitors["has_turned_sensor"][rows] = False
 
     def _build_records(self, rows: NDArray[np.int64], dtype: np.dtype[np.void]) -> RecordArray:
         groups, index = self._state.groups, (self._group_rows[rows], self._members[rows])
@@ -196,6 +250,7 @@ class SnapshotCodec:
         for name in (*FAULT_FLAGS, "miss_evidence", "standstill_evidence"):
             monitors[name][rows] = 0
         monitors["knock"][rows] *= keeps_knock
+        self._clear_turns(rows)
         errors = groups["priors"][self._group_rows[rows], self._members[rows]]
         errors[:, :POSE_COUNT] += monitors["knock"][rows]
         groups["estimate"]["errors"][self._group_rows[rows], self._members[rows]] = errors

@@ -28,6 +28,8 @@ MAX_FAST_TOKENS: Final = 8
 TRIALS_PER_POLE: Final = 3
 _MAX_TRIAL_SIGHTINGS: Final = 32
 LOG_LENGTH: Final = 1024
+MAX_PATH_POINTS: Final = 128
+WEDGE_COUNT, TURN_BIN_COUNT = 16, 240
 MOVED_EVIDENCE: Final = 4.0  # the movement_log_odds from which a pole counts as moved
 # Poles detect the categories of road users up to different ranges, which ascend in this order.
 CATEGORY_COUNT: Final = 3
@@ -121,6 +123,19 @@ POINT_DTYPE: Final = np.dtype(
     align=True,
 )
 
+# The test of whether a pole's knock still applies. See knock_review.py.
+REVIEW_DTYPE: Final = np.dtype(
+    [
+        ("heard_frame", np.int64),  # the newest in which the knocked pole could see, or 0
+        ("point_count", np.int64),
+        # On the paths of its road users, relative to the centre of the intersection.
+        *((name, np.complex64, MAX_PATH_POINTS) for name in ("positions_m", "directions")),
+        *((name, np.float32) for name in ("repair_evidence", "confirmation_evidence")),
+        ("is_doubtful", np.bool_),
+    ],
+    align=True,
+)
+
 # The flags of a monitor that exclude its pole or make it doubtful, or describe its proposal.
 FAULT_FLAGS: Final = (
     *("is_frozen", "is_inconsistent", "is_distorted"),
@@ -151,6 +166,9 @@ MONITOR_DTYPE: Final = np.dtype(
         ("path_evidence", np.float32),  # that it lacks objects on its own paths
         *((name, np.bool_) for name in (*FAULT_FLAGS, "is_excluded", "is_faulty")),
         ("is_discordant", np.bool_),  # see applied_poses._check_survey
+        ("has_turned_sensor", np.bool_),  # it is then inconsistent; see turned_sensors.py
+        ("turn_peaks", np.float32, WEDGE_COUNT),  # upper bounds of its turn_sums
+        ("turn_evidence", np.float32),
         ("log_count", np.int64),  # of the points that were ever logged
         ("road_user_count", np.int64),  # that supported its proposal
         # See knocks.py.
@@ -249,6 +267,7 @@ SCENE_DTYPE: Final = np.dtype(
         ("witness_masks", np.int64, MAX_SCENE_ROWS),  # the members that have a match for the row
         ("dissent_masks", np.int64, MAX_SCENE_ROWS),  # those that see its position, but have none
         ("member_gains", np.float64, MAX_MEMBERS),  # see witnesses.py
+        ("turn_votes", np.uint8, TURN_BIN_COUNT),  # all 0 between calls of turned_sensors.py
         ("jacobian", np.complex128, 2 * ERROR_COUNT),
         # The normal equations. The next column is their right side, and the next row is scratch.
         ("system", np.float64, (MAX_UNKNOWNS + 1, MAX_UNKNOWNS + 1)),
@@ -266,5 +285,7 @@ class CalibrationState(NamedTuple):
     tracks: RecordArray  # [pole, TOKENS_PER_POLE]
     trials: RecordArray  # [pole, TRIALS_PER_POLE]
     logs: RecordArray  # [pole, LOG_LENGTH] of POINT_DTYPE, a ring buffer
+    reviews: RecordArray  # [pole]
+    turn_sums: NDArray[np.float32]  # [pole, WEDGE_COUNT, TURN_BIN_COUNT]
     variance_priors: NDArray[np.float64]  # [pole]
     scene: RecordArray  # [1], scratch space

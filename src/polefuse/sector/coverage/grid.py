@@ -205,18 +205,22 @@ def find_unobserved_area(
     cells: Cells,
     witness_masks: Masks,
     faced_masks: Masks,
+    is_withdrawn: NDArray[np.bool_],
     poles: PoleMasks,
     rectangles: NDArray[np.int16],
 ) -> int:
     """Fill rectangles [MAX_RECTANGLE_COUNT, 5] with what no working pole is known to see.
 
-    faced_masks [MAP_SHAPE] holds the poles that declare each cell. A row of rectangles holds west,
-    south, east and north in metres, and the user mask. They do not overlap.
-    Return their count.
+    faced_masks [MAP_SHAPE] holds the poles that declare each cell. While a pole is impaired, none
+    covers a cell that is_withdrawn. A row of rectangles holds west, south, east and north in
+    metres, and the user mask. They do not overlap. Return their count.
     """
     user_masks, count = np.empty((_SIDE_COUNT, _SIDE_COUNT), np.uint8), 0
     if poles.impaired:
         _mark_cells_with_fault(cells, witness_masks, faced_masks, poles, user_masks)
+        for row, column in np.ndindex(user_masks.shape):
+            user_masks[row, column] |= is_withdrawn[VEHICLE_LAYER, row, column] * VEHICLE_BIT
+            user_masks[row, column] |= is_withdrawn[PEDESTRIAN_LAYER, row, column] * PEDESTRIAN_BIT
     else:
         _mark_cells_without_fault(cells, witness_masks, faced_masks, poles, user_masks)
     for south in range(_SIDE_COUNT):

@@ -14,12 +14,13 @@ from polefuse.jit import kernel
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.value import Records
 from polefuse.results.coverage import PROVISIONAL_BIT, ImpairmentReason
-from polefuse.results.tables import AreaTable, ImpairmentTable
+from polefuse.results.tables import AreaTable, ImpairmentTable, ObjectTable
 from polefuse.sector.coverage.distant import (
     CELL_COUNTS,
     NEAR_CELL_COUNT,
     add_distant_area,
 )
+from polefuse.sector.coverage.excluded_sightings import locate_tokens, mark_missing_users
 from polefuse.sector.coverage.grid import (
     MAP_SHAPE,
     MAX_RECTANGLE_COUNT,
@@ -81,6 +82,7 @@ def _merge_cells(cells: Cells, others: Cells, is_newer: bool) -> bool:
 def _build_tables(
     maps: Cells,
     fields: tuple[Masks, Masks, Records, NDArray[np.int64], NDArray[np.bool_]],
+    expiry_frames: NDArray[np.int64],
     areas: Records,
     frame: int,
     poles: tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64], Reasons],
@@ -115,8 +117,16 @@ def _build_tables(
                 sets = PoleMasks(working_mask, undeclared_mask, impaired_masks[row])
                 cells, rectangles = maps[row, :NEAR_CELL_COUNT], area["rectangles"]
                 witnesses = witness_masks[row, :NEAR_CELL_COUNT].reshape(MAP_SHAPE)
+                is_withdrawn = np.zeros(MAP_SHAPE, np.bool_)
+                if impaired_masks[row]:
+                    is_withdrawn = (expiry_frames[row] > frame).reshape(MAP_SHAPE)
                 count = find_unobserved_area(
-                    cells.reshape(MAP_SHAPE), witnesses, faced_masks[row], sets, rectangles
+                    cells.reshape(MAP_SHAPE),
+                    witnesses,
+                    faced_masks[row],
+                    is_withdrawn,
+                    sets,
+                    rectangles,
                 )
                 if len(distant_maps):
                     count = add_distant_area(
@@ -155,11 +165,28 @@ class CoverageMaps:
         self._rows = {key: row for row, key in enumerate(layout.intersection_ids.tolist())}
         self._cells = np.zeros(self.fields.witness_masks.shape, np.uint64)
         self._trails = create_trails(layout.intersection_count, rows, self.fields.pole_bits)
+        self._expiry_frames = np.zeros((layout.intersection_count, NEAR_CELL_COUNT), np.int64)
         self._areas = np.zeros(layout.intersection_count, _AREA)
         self._impaired_masks = np.zeros(layout.intersection_count, np.int64)
         self._row_cycle = itertools.cycle(range(layout.intersection_count))
         # By intersection ID. A standby keeps its layout until it proposes a frame of a newer one.
         self._other_snapshots: dict[int, MapSnapshot] = {}
+
+    def withdraw_claims(
+        self,
+        batch: FrameBatch,
+        object_log_odds: float,
+        proposals: tuple[NDArray[np.float64], NDArray[np.bool_]],
+        objects: ObjectTable,
+    ) -> None:
+        """Leave unobserved what objects lacks of the rejected poles' tokens. See locate_tokens."""
+        poles, positions_m, is_pedestrian = locate_tokens(
+            batch, object_log_odds, self.fields.poses, *proposals
+        )
+        rows, is_changed = self._layout.pole_intersection_rows[poles], self.fields.is_changed
+        mark_missing_users(
+            self._expiry_frames, is_changed, batch.frame, objects, rows, positions_m, is_pedestrian
+        )
 
     def build_tables(
         self,
@@ -184,6 +211,7 @@ class CoverageMaps:
                 fields.declared_masks,
                 fields.is_changed,
             ),
+            self._expiry_frames,
             self._areas,
             frame,
             poles,

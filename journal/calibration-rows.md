@@ -1,0 +1,17 @@
+# The calibration problems K22 to K29, rerun
+
+Most had been fixed since they were listed. The scenes are seeds 100 to 111, which no tuning has used, with [the test of single sensors](single-sensors-and-repairs.md) in place.
+
+| Row | Scene | Result | Verdict |
+|---|---|---|---|
+| K22 | A survey a lane off, on queued streets | 12 of 12 found, in 10 to 42 s | The regression is fixed. |
+| | On occluded streets | 10 of 12 in 90 s | Open, as `occluded_street`. Results are `unverified`. No new attempt. |
+| K23 | A large survey error, a late pole, slow pedestrians | The tests with the deadlines of 0.3.0 pass: 3, 13 and 30 s. | Fixed; only their own seeds were run. |
+| K24 | Masked detectors | No pole excluded in 12 scenes of 60 s | Fixed. |
+| K25 | Noise from the start | 12 of 12 excluded, in 6 to 51 s | Fixed. |
+| | Other traffic in the same lanes from the start | 5 of 12 excluded in 60 s | Open, as `other_traffic`. No new attempt. |
+| K26 | All poles become late at once | `latency_that` still fails. | Open. No new attempt. |
+| K27 | One of two poles is 1.9 m off | Both are reported, and results are `unverified`, in 12 of 12. | Fixed. Two poles cannot show which is wrong. |
+| K28 | A common heading error | `common_heading_error` still fails. | Open. The poles are doubtful meanwhile. No new attempt. |
+| K29 | A lone pole turns by 5° | 12 of 12 corrected to within 0.2° | Not reproduced. |
+| | Two of four poles become 0.3 s late | Both are excluded, and never a healthy one, in 12 of 12. | Not reproduced; the budget of 0.25 Mbit/s was not run. |

@@ -1,0 +1,150 @@
+"""Finds a pole of which one sensor has turned, while its others keep it verified.
+
+A token does not name its sensor, so the test is by bearing. A turned sensor reports a road user of
+another pole at the right range but at another bearing, where nothing matches it. Each such pair
+votes for its angle, in a cumulative sum per wedge of bearings. The wedges' sums for one angle add
+up, so matches in the wedges of other sensors refute nothing. No single pose corrects such a pole,
+so it is excluded until its sightings in those wedges match again.
+"""
+
+import cmath
+import math
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.fusion.calibration.agreement import get_pair
+from polefuse.fusion.calibration.matching import (
+    get_category,
+    get_origin,
+    get_position,
+    get_sighting,
+    measure_length,
+)
+from polefuse.fusion.calibration.state import TURN_BIN_COUNT, WEDGE_COUNT, CalibrationState
+from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
+from polefuse.fusion.slots import Record
+from polefuse.jit import internal_kernel, kernel
+
+_BIN_RAD: Final = 2 * math.pi / TURN_BIN_COUNT
+_TOLERANCE_M: Final = 1.0  # along and across the line of sight
+_MIN_DISPLACEMENT_M: Final = 1.5  # below it, a turned sighting may still match
+_MIN_EXISTENCE: Final = 0.5
+_SPEED_TOLERANCE_M_S: Final = 0.5
+_SPEED_TOLERANCE_SHARE: Final = 0.2
+# A pair that fusion has joined abstains, since two points of one body have a steady offset too.
+_ABSTENTION, _VOTE = 1, 2
+# A vote gains 1 per independent sighting, of which a vehicle yields up to ten.
+_MATCH_COST: Final = 0.5  # another sensor of the pole may see the same road users
+_MISS_COST: Final = 0.05
+_MAX_WEDGE_EVIDENCE: Final = 10.0
+# A repair shows in all wedges, but some have little traffic. They lose this share of what one does.
+_SHARED_LOSS: Final = 0.25
+_SUSPECT_EVIDENCE: Final = 2.5
+_TURNED_EVIDENCE: Final = 8.0
+_RECOVERED_EVIDENCE: Final = 2.0
+
+
+@internal_kernel
+def _find_turn_rad(
+    state: CalibrationState, group: Record, row: int, witness: int, origin_m: complex
+) -> float:
+    """Return the turn about origin_m that moves the row witness to row, or NaN if none does."""
+    scene = state.scene[0]
+    velocity_m_s = complex(scene.vx_m_s[witness], scene.vy_m_s[witness])
+    expected_m = get_position(scene, witness) - origin_m
+    expected_m += velocity_m_s * (scene.age_s[witness] - scene.age_s[row])
+    offset_m = get_position(scene, row) - origin_m
+    is_alike = abs(measure_length(offset_m) - measure_length(expected_m)) < _TOLERANCE_M
+    if not (is_alike and get_category(scene, row) == get_category(scene, witness)):
+        return math.nan
+    turn_rad = cmath.phase(offset_m * expected_m.conjugate())
+    if not state.monitors[group.pole_rows[scene.members[row]]].is_excluded:  # or it has no slots
+        error_m_s = complex(scene.vx_m_s[row], scene.vy_m_s[row])
+        error_m_s -= velocity_m_s * cmath.rect(1.0, turn_rad)
+        limit_m_s = _SPEED_TOLERANCE_M_S + _SPEED_TOLERANCE_SHARE * measure_length(velocity_m_s)
+        has_velocity = get_sighting(scene, group, state.sightings, row).has_velocity
+        if not (has_velocity and measure_length(error_m_s) < limit_m_s):
+            return math.nan
+    return turn_rad
+
+
+@internal_kernel
+def _add_witness(
+    state: CalibrationState, group: Record, member: int, witness: int, sums: NDArray[np.float32]
+) -> None:
+    """Compare the sightings of member with the row witness. sums is [wedge, turn bin]."""
+    scene, monitor = state.scene[0], state.monitors[group.pole_rows[member]]
+    origin_m = get_origin(group, group.estimate.errors, member)
+    offset_m = get_position(scene, witness) - origin_m
+    wedge = find_bearing_bin(offset_m.real, offset_m.imag) * WEDGE_COUNT // BEARING_BIN_COUNT
+    step_m, votes, has_vote = _BIN_RAD * max(measure_length(offset_m), 1.0), scene.turn_votes, False
+    slot_index = get_sighting(scene, group, state.sightings, witness).slot_index
+    for row in range(scene.starts[member], scene.starts[member + 1]):
+        if scene.witness_masks[row]:
+            continue
+        turn = _find_turn_rad(state, group, row, witness, origin_m) / _BIN_RAD
+        if abs(turn) * step_m > _MIN_DISPLACEMENT_M:
+            has_vote, width = True, _TOLERANCE_M / step_m
+            is_joined = get_sighting(scene, group, state.sightings, row).slot_index == slot_index
+            vote = _ABSTENTION if is_joined and not monitor.is_excluded else _VOTE
+            for index in range(math.ceil(turn - width), math.floor(turn + width) + 1):
+                votes[index % TURN_BIN_COUNT] = max(votes[index % TURN_BIN_COUNT], vote)
+    if not (has_vote or monitor.turn_peaks[wedge]):
+        return
+    is_matched, peak = scene.witness_masks[witness] >> member & 1, 0.0
+    for index in range(TURN_BIN_COUNT):
+        is_testable = min(index, TURN_BIN_COUNT - index) * step_m > _MIN_DISPLACEMENT_M
+        cost = _MATCH_COST if is_matched and is_testable else _MISS_COST
+        gain = 1.0 * (votes[index] == _VOTE) if votes[index] else -cost
+        previous = sums[wedge, index]
+        total = min(max(previous + scene.novelties[witness] * gain, 0.0), _MAX_WEDGE_EVIDENCE)
+        if total < previous and previous > 1 and is_matched and is_testable:
+            for other in range(WEDGE_COUNT):
+                sums[other, index] *= 1 - _SHARED_LOSS * (previous - total)
+        sums[wedge, index], votes[index], peak = total, 0, max(peak, total)
+    monitor.turn_peaks[wedge] = peak
+
+
+@internal_kernel
+def _measure_evidence(monitor: Record, sums: NDArray[np.float32]) -> float:
+    """Return the largest total of sums for one angle, or less than _RECOVERED_EVIDENCE."""
+    bound = evidence = 0.0
+    for peak in monitor.turn_peaks:
+        bound += peak
+    for index in range(TURN_BIN_COUNT * (bound > _RECOVERED_EVIDENCE)):
+        total = 0.0
+        for wedge in range(WEDGE_COUNT):
+            total += sums[wedge, index]
+        evidence = max(evidence, total)
+    return evidence
+
+
+@kernel
+def check_sensors(state: CalibrationState, group: Record) -> bool:
+    """Update has_turned_sensor after compare_members. Return whether a suspicion is rising."""
+    is_suspect = False
+    scene, rows, trusted_mask = state.scene[0], group.pole_rows[: group.member_count], 0
+    for member, row in enumerate(rows):
+        trusted_mask |= (not state.monitors[row].is_excluded) << member
+    for member, row in enumerate(rows):
+        monitor, witness_mask = state.monitors[row], 0
+        for other in range(group.member_count * (scene.starts[member + 1] > scene.starts[member])):
+            is_partner = get_pair(group, member, other).is_verified or monitor.has_turned_sensor
+            witness_mask |= (is_partner and other != member) << other
+        witness_mask &= trusted_mask
+        for witness in range(scene.starts[group.member_count]):
+            own_bit = 1 << scene.members[witness]
+            # Of the rows of one object, the one of the first pole counts.
+            is_first = not scene.witness_masks[witness] & witness_mask & own_bit - 1
+            is_moving = scene.novelties[witness] > 0 and scene.existence[witness] > _MIN_EXISTENCE
+            if witness_mask & own_bit and is_first and is_moving:
+                _add_witness(state, group, member, witness, state.turn_sums[row])
+        previous, evidence = monitor.turn_evidence, _measure_evidence(monitor, state.turn_sums[row])
+        threshold = _RECOVERED_EVIDENCE if monitor.has_turned_sensor else _TURNED_EVIDENCE
+        may_be_turned = monitor.has_turned_sensor or not monitor.has_proposal
+        monitor.has_turned_sensor = may_be_turned and evidence > threshold
+        monitor.turn_evidence = evidence
+        is_suspect |= monitor.turn_evidence > max(previous, _SUSPECT_EVIDENCE)
+    return is_suspect

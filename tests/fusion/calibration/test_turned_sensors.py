@@ -1,0 +1,26 @@
+"""One sensor of a pole turns, while the other keeps the pole in agreement with its partners."""
+
+import pytest
+
+from tests.support.fusion.proposals import assert_no_faults, watch_site
+from tests.support.fusion.turned_sensors import CAMERA_AND_RADAR, HALVES, TwoSensorSite
+
+
+@pytest.mark.parametrize(
+    ("names", "turn_deg", "pole_count"), [(HALVES, 8, 4), (CAMERA_AND_RADAR, 25, 2)]
+)
+def test_pole_with_a_turned_sensor_is_excluded_until_its_repair(names, turn_deg, pole_count):
+    site = TwoSensorSite(2, names, pole_count)
+    assert_no_faults(site, 25)
+    site.turns_deg[names[0]] = turn_deg
+    site.run_until(site.convert_time(45))
+    del site.replicas[site.owner_node]
+    site.run_frames(10)
+    for health in watch_site(site, 75):
+        assert health.weights.tolist() == [0] + [1] * (pole_count - 1)
+    assert site.get_status().list_pole_faults()["inconsistent"]
+    counts = site.count_errors(90)
+    assert counts["false"] + counts["missed"] < 0.005 * counts["road_user"]
+    site.turns_deg.clear()
+    site.run_until(site.convert_time(135))
+    assert_no_faults(site, 140)

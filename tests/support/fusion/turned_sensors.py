@@ -1,0 +1,51 @@
+"""Poles with two sensors, of which one can turn."""
+
+import cmath
+import math
+
+from tests.support.fusion.detection_site import Case, DetectionSite
+
+HALVES, CAMERA_AND_RADAR = ("left", "right"), ("camera", "radar")
+
+
+class TwoSensorSite(DetectionSite):
+    """The sensors `left` and `right` each see one side of their pole's heading.
+
+    Attributes:
+        turns_deg, lags_s: By the name of a sensor of pole 0, how far it has turned and is late.
+    """
+
+    def __init__(self, seed, names, pole_count=4, **values):
+        self.turns_deg, self.lags_s = {}, {}
+        case = Case(seed, duration_s=150, pole_count=pole_count, sensor_names=(names,), **values)
+        super().__init__(case)
+
+    def _detect_users(self, sensor, name, users, time_s):
+        if sensor is self.sensors[0]:
+            time_s -= self.lags_s.get(name, 0)
+            turn_rad = math.radians(self.turns_deg.get(name, 0))
+            sensor = sensor._replace(heading_rad=sensor.heading_rad + turn_rad)
+        detections = super()._detect_users(sensor, name, users, time_s)
+        if name not in HALVES:
+            return detections
+        return [item for item in detections if (item["y_m"] > 0) == (name == "left")]
+
+
+def create_knocked_pole(seed, turn_deg):
+    """Return a lone pole that has turned at 25 s, and run it until 80 s."""
+    site = DetectionSite(Case(seed, duration_s=170, pole_count=1))
+    site.run_until(site.convert_time(25))
+    turn_pole(site, turn_deg)
+    site.run_until(site.convert_time(80))
+    return site
+
+
+def turn_pole(site, turn_deg):
+    sensor = site.sensors[0]
+    site.sensors[0] = sensor._replace(heading_rad=sensor.heading_rad + math.radians(turn_deg))
+
+
+def measure_heading_error_deg(site):
+    """Return how far the applied heading of pole 0 is from its true one."""
+    error_rad = site.get_fusion().compute_pole_poses()[1][0] - site.sensors[0].heading_rad
+    return abs(math.degrees(cmath.phase(cmath.rect(1, error_rad))))
