@@ -54,3 +54,7 @@ the minute before a written one has disappeared. It asks the nodes for one frame
 
 The scripts describe 01a55688. Their copies say `shard` for `sector` in paths, in `shard_resumed` and in `compact_shard`, and that of
 `formats/s3-query-during-compaction` also writes an empty `episodes` table. All 13 showed their bug at 36e8ef54.
+
+All 13 hold now. On real nodes, a minute that a restore had lost went from 2 cars at a share of 0.30 to 6 at 1 after `import-volume` and a restart of the archiver.
+`archive/fault_soak.py` (seed 11, 6 minutes, 35 archiver faults, 166 power losses) found all 19,817 objects in each of its three archives.
+Three queries of a generated month of 1,000 intersections took the same CPU time as at 36e8ef54, within the noise of three alternating runs. The archiver's own speed was not measured again.
