@@ -1,7 +1,9 @@
 import dataclasses
+import io
 import json
 import subprocess
 import time
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -14,6 +16,7 @@ from polefuse.config.pole_file import PoleFile, format_pole_file
 from polefuse.constants import PEDESTRIAN, TRUCK
 from polefuse.errors import InputError
 from polefuse.pole import DetectionEncoder, NoView
+from polefuse.pole.detection_lines import MAX_LINE_BYTES, split_lines
 from polefuse.training.quality import transcode_tokens
 from polefuse.wire.view_code import ViewState
 from tests.support.commands import COMMAND
@@ -180,3 +183,27 @@ def test_pole_command_uploads_the_detections_on_its_standard_input(tmp_path, is_
             process.terminate() if is_terminated else process.stdin.close()
         assert code < ViewState.NO_NEW_IMAGE and process.wait(60) == (0 if is_terminated else 1)
         assert ("output on standard input has ended" in process.stderr.read()) != is_terminated
+
+
+def test_long_list_is_truncated_with_little_memory():
+    encoder, random = DetectionEncoder(BUNDLE, 0), np.random.default_rng(0)
+    boxes = [
+        {"x_m": x_m, "y_m": y_m, "score": 0.55, "class": name}
+        for name in ("car", "person", "bicycle")
+        for x_m, y_m in random.uniform(0, 50, (1500, 2)).tolist()
+    ]
+    tracemalloc.start()
+    encoder.read_lines([encode_line([*boxes, VEHICLE], time_s=1)])
+    view, peak_bytes = encoder.encode_frame(0), tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert view.is_truncated and view.location_xy_m[0].tolist() == [-5, 12]
+    assert peak_bytes < 30e6
+
+
+def test_line_beyond_the_limit_is_skipped_without_being_held(caplog):
+    encoder = DetectionEncoder(BUNDLE, 0)
+    text = encode_line(30_000 * [VEHICLE], time_s=1) + b"\n" + encode_line([], time_s=2)
+    lines = list(split_lines(io.BytesIO(text)))
+    assert [len(line) <= MAX_LINE_BYTES + 1 for line in lines] == [True, True]
+    encoder.read_lines(lines)
+    assert "longer than" in caplog.text and encoder.encode_frame(0).capture_ns == 2e9

@@ -13,6 +13,7 @@ import typer
 from polefuse.cli.camera import require_camera_extra
 from polefuse.config.pole_file import load_pole_file
 from polefuse.errors import InputError
+from polefuse.pole.detection_lines import split_lines
 from polefuse.pole.detections import DetectionEncoder
 from polefuse.pole.encoder import Encoder
 from polefuse.pole.runner import load_pole_bundle, run_pole
@@ -47,7 +48,7 @@ def _run_on_standard_input(path: Path, bundle: str | None) -> None:
         # A thread that is blocked on sys.stdin itself would abort the interpreter's exit.
         try:
             with open(sys.stdin.fileno(), "rb", closefd=False) as lines:
-                encoder.read_lines(lines)
+                encoder.read_lines(split_lines(lines))
         finally:
             stop_event.set()
 

@@ -2,8 +2,8 @@
 
 import math
 import time
-from collections.abc import Iterable, Mapping, Sequence
-from typing import Annotated, Any, Final
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Annotated, Any, BinaryIO, Final
 
 import msgspec
 import numpy as np
@@ -12,6 +12,8 @@ from polefuse.codec.detection_tokens import DETECTION_DTYPE, OPTIONAL_FIELD_LIMI
 from polefuse.constants import SECOND_NS
 from polefuse.errors import InputError
 from polefuse.pole.encoder import DEFAULT_SENSOR
+
+MAX_LINE_BYTES: Final = 1 << 20  # about 10,000 boxes
 
 _LOG_RECORD_KEYS: Final = {"level", "levelname", "severity", "message", "msg"}
 _POSITION_KEYS: Final = {"x_m", "y_m", "x", "y"}
@@ -62,6 +64,15 @@ class Line(msgspec.Struct, forbid_unknown_fields=True):
         if self.time_s is not None:
             return round(self.time_s * SECOND_NS)
         return time.time_ns() - round((self.latency_s or 0) * SECOND_NS)
+
+
+def split_lines(file: BinaryIO) -> Iterator[bytes]:
+    """Yield the lines of file. Of one above MAX_LINE_BYTES, yield only enough to show that."""
+    is_continued = False
+    while text := file.readline(MAX_LINE_BYTES + 1):
+        if not is_continued:
+            yield text
+        is_continued = not text.endswith(b"\n")
 
 
 def convert_boxes(items: Sequence[Mapping[str, Any]]) -> tuple[Detections, list[str]]:

@@ -29,7 +29,7 @@ from polefuse.codec.sensor_calibration import (
 from polefuse.constants import BUS, SECOND_NS, TOKENS_PER_POLE
 from polefuse.errors import InputError
 from polefuse.pole.declaration import convert_field_of_view
-from polefuse.pole.detection_lines import Line, convert_boxes, resembles_image
+from polefuse.pole.detection_lines import MAX_LINE_BYTES, Line, convert_boxes, resembles_image
 from polefuse.pole.encoder import (
     DEFAULT_SENSOR,
     MAX_SENSORS_PER_POLE,
@@ -37,6 +37,7 @@ from polefuse.pole.encoder import (
     EncoderOutput,
     NoView,
     SensorOutput,
+    ServiceState,
 )
 from polefuse.pole.labels import UNKNOWN_LABEL_WARNING, Role, get_label, select_road_users
 from polefuse.wire.field_of_view import FieldOfView
@@ -55,7 +56,7 @@ class SensorImage(NamedTuple):
     sensor: str
     capture_ns: int
     detections: Detections
-    has_unknown_label: bool = False  # of a likely box, which may be a road user
+    has_unknown_label: bool = False  # or else too many boxes; either may hide a road user
 
 
 def calibrate_image(settings: SensorSettings, pole: int, image: SensorImage) -> SensorImage:
@@ -128,7 +129,12 @@ class DetectionEncoder:
         self._fields_m: dict[str, FieldOfView] = {}  # by sensor
         self._log_times_s: dict[str, float] = {}  # by message format
         self._fitted_sensors: dict[str, NoView] = {}  # their output before their first image
+        self.service_state = ServiceState()
         self.set_bundle(bundle)
+
+    def set_service_state(self, state: ServiceState) -> None:
+        """Keep state for the threads that submit images."""
+        self.service_state = state
 
     def set_bundle(self, bundle: ModelBundle) -> None:
         """Use the calibration of bundle for the following frames."""
@@ -169,6 +175,8 @@ class DetectionEncoder:
         """Submit one image per line of JSON. An invalid line is logged and skipped."""
         for number, text in enumerate(lines, start=1):
             try:
+                if len(text) > MAX_LINE_BYTES:
+                    raise InputError(f"it is longer than {MAX_LINE_BYTES} bytes")
                 if text.strip():
                     self._store_line(self._decode_line(text))
             except (InputError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

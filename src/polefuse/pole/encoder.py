@@ -53,10 +53,18 @@ def shift_capture_times(output: EncoderOutput, offset_ns: int) -> EncoderOutput:
     return {sensor: shift_view(view) for sensor, view in output.items()}
 
 
+class ServiceState(NamedTuple):
+    """What the agent has learned from the service."""
+
+    wall_error_ns: int = 0  # the pole's wall time minus the service's
+    pose: tuple[float, float, float] | None = None  # latitude, longitude and compass heading
+
+
 class Encoder(Protocol):
     """Turns a pole's sensor data into feature tokens.
 
     If it also has a method set_bundle, that is called with each ModelBundle that the pole adopts.
+    Likewise, set_service_state is called with a ServiceState before each encode_frame.
     """
 
     def encode_frame(self, frame: int) -> EncoderOutput:

@@ -20,6 +20,8 @@ UNKNOWN_LABEL_WARNING: Final = (
     "results incomplete; rename it to a road user's class, or to 'other'"
 )
 _LIKELY_SCORE: Final = 0.5
+# Of one image, the likeliest are kept. The work on them grows with the square of their number.
+_MAX_BOX_COUNT: Final = 512
 _MOTORCYCLE_SIZE_M: Final = (2.1, 0.8)
 # A pedestrian's centre cannot be nearer than this to that of a two-wheeler.
 _TWO_WHEELER_RADIUS_M: Final = 0.6
@@ -125,9 +127,10 @@ def _mark_riders(people: Detections, two_wheelers: Detections) -> NDArray[np.boo
 
 
 def select_road_users(boxes: Detections, labels: Sequence[Label]) -> tuple[Detections, bool]:
-    """Return the road users among one image's boxes, and whether a likely box has an unknown label.
+    """Return the road users among one image's boxes, and whether a likely one may be missing.
 
-    labels has one entry per box. A person on a likely vehicle is part of that vehicle.
+    That is so for an unknown label, and beyond _MAX_BOX_COUNT. labels has one entry per box. A
+    person on a likely vehicle is part of that vehicle.
     """
     boxes = boxes.copy()
     boxes["class_index"] = [label.class_index for label in labels]
@@ -136,11 +139,16 @@ def select_road_users(boxes: Detections, labels: Sequence[Label]) -> tuple[Detec
         boxes[name][is_motorcycle & np.isnan(boxes[name])] = size_m
     is_unknown, is_likely = _mark_role(labels, Role.UNKNOWN), boxes["score"] >= _LIKELY_SCORE
     is_kept = ~is_unknown & ~_mark_role(labels, Role.IRRELEVANT)
+    is_missing = is_unknown
+    if len(rows := np.flatnonzero(is_kept)) > _MAX_BOX_COUNT:
+        excess_rows = rows[np.argsort(-boxes["score"][rows], kind="stable")[_MAX_BOX_COUNT:]]
+        is_kept[excess_rows], is_missing[excess_rows] = False, True
+    is_likely_missing, is_likely = is_likely & is_missing, is_likely & is_kept
     is_pedestrian = is_kept & (boxes["class_index"] == PEDESTRIAN)
     is_vehicle = is_kept & is_likely & ~is_pedestrian
     if is_pedestrian.any() and is_vehicle.any():
         is_kept[is_pedestrian] = ~_mark_covered(boxes[is_pedestrian], boxes[is_vehicle])
         is_two_wheeler = is_likely & _mark_role(labels, Role.BICYCLE, Role.MOTORCYCLE)
-        if (is_person := _mark_role(labels, Role.PERSON)).any():
+        if (is_person := is_pedestrian & _mark_role(labels, Role.PERSON)).any():
             is_kept[is_person] &= ~_mark_riders(boxes[is_person], boxes[is_two_wheeler])
-    return boxes[is_kept], bool((is_unknown & is_likely).any())
+    return boxes[is_kept], bool(is_likely_missing.any())
