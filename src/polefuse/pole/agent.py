@@ -90,6 +90,7 @@ class PoleAgent:
         bundle_hash: The one that it asks the service to name in its grants.
         accepted_hashes: By node, the bundles that its newest hello reply listed.
         reply_monotonic_ns: When the newest hello reply arrived, or else when the agent started.
+        pose: The site's latitude, longitude and heading for the pole, once a reply has stated them.
         newest_granted_frame: 0 before the first grant.
         extra_header_bytes: See polefuse.wire.sizes. The caller updates it when a route changes.
     """
@@ -105,6 +106,7 @@ class PoleAgent:
         self.bundle_hash = bundle.hash
         self.accepted_hashes: dict[int, tuple[str, ...]] = {}
         self.reply_monotonic_ns = now[0]
+        self.pose: tuple[float, float, float] | None = None
         self.newest_granted_frame = 0
         self.drop_counts: Counter[DropReason] = Counter()
         self._pole, self._run_id = pole_file.pole, boot_id % RUN_ID_COUNT
@@ -345,7 +347,8 @@ class PoleAgent:
                 self._truncated_sensors.remove(sensor)
                 builder.selector.record_omission(frame)
         can_see = view_code & ~TRUNCATED_FLAG <= ViewState.NO_NEW_IMAGE
-        if can_see and builder.selector.has_omitted_objects(frame):
+        is_overstated = self._declarations.is_overstated(self.views.list_fields_of_view())
+        if can_see and (builder.selector.has_omitted_objects(frame) or is_overstated):
             view_code |= TRUNCATED_FLAG
         return view_code, bodies, view is not None
 

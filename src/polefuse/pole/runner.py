@@ -26,7 +26,14 @@ from polefuse.errors import InputError
 from polefuse.pole.agent import ENCODER_TIMEOUT_NS, PoleAgent
 from polefuse.pole.clock import ClockReading
 from polefuse.pole.declaration import convert_field_of_view
-from polefuse.pole.encoder import EncodedFrame, Encoder, EncoderOutput, NoView, SensorOutput
+from polefuse.pole.encoder import (
+    EncodedFrame,
+    Encoder,
+    EncoderOutput,
+    NoView,
+    SensorOutput,
+    ServiceState,
+)
 from polefuse.pole.installation import Installation
 from polefuse.pole.replica_directory import Endpoint, ReplicaDirectory
 from polefuse.pole.upload_builder import compile_pole_kernels
@@ -163,6 +170,7 @@ class _PoleRunner:
     def _run_encoder(self, encoder: Encoder) -> None:
         agent, previous_frame, encoder_hash = self._agent, None, None
         set_bundle = getattr(encoder, "set_bundle", None)
+        set_service_state = getattr(encoder, "set_service_state", None)
         while not self._stop_event.is_set():
             if set_bundle and encoder_hash != agent.bundle_hash:
                 set_bundle(agent.bundles[encoder_hash := agent.bundle_hash])
@@ -173,6 +181,8 @@ class _PoleRunner:
             if frame == previous_frame or not 0 <= delay_ns <= _MAX_CAPTURE_DELAY_NS:
                 self._stop_event.wait(-delay_ns % FRAME_PERIOD_NS / SECOND_NS)
                 continue
+            if set_service_state:
+                set_service_state(ServiceState(agent.clock.wall_error_ns, agent.pose))
             output, previous_frame = self._call_encoder(encoder, frame), frame
             with self._agent_lock:
                 agent.submit_frame(_read_clocks(), frame, output)
