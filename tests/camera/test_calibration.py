@@ -6,7 +6,7 @@ import shapely
 from msgspec.structs import replace
 
 from polefuse.camera.calibration import calibrate_camera
-from polefuse.camera.field_of_view import compute_field_of_view, draw_region
+from polefuse.camera.field_of_view import GroundProjection, draw_region
 from polefuse.camera.settings import ControlPoint, Lens
 from polefuse.errors import InputError
 from polefuse.pole.declaration import convert_field_of_view
@@ -66,7 +66,9 @@ def test_camera_that_looks_straight_down_needs_its_lens():
 
 @pytest.mark.parametrize("options", [{}, BARREL])
 def test_field_of_view_ends_at_the_border_and_where_objects_are_too_small(options):
-    field = compute_field_of_view(build_model(**options), draw_region(SIZE_PX, ()), input_scale=1)
+    field = GroundProjection(
+        build_model(**options), draw_region(SIZE_PX, ()), 1
+    ).compute_field_of_view()
     assert convert_field_of_view(field) == field
     vehicles, pedestrians = map(shapely.Polygon, field)
     for point_m in [(10, 0), (20, 11), (20, -11), (40, 0)]:
@@ -79,6 +81,6 @@ def test_field_of_view_ends_at_the_border_and_where_objects_are_too_small(option
 def test_field_of_view_is_limited_to_the_region():
     region = draw_region(SIZE_PX, ((0, 0), (320, 0), (320, 360), (0, 360)))
     _, south_m, _, north_m = shapely.Polygon(
-        compute_field_of_view(build_model(), region, 1)[0]
+        GroundProjection(build_model(), region, 1).compute_field_of_view()[0]
     ).bounds
     assert abs(south_m) <= 0.5 and north_m > 30

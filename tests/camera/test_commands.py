@@ -5,21 +5,33 @@ import subprocess
 import sys
 import threading
 import time
+from fractions import Fraction
 
+import av
 import cv2
+import numpy as np
 import pytest
 
-from polefuse.camera.commissioning import take_snapshots
+from polefuse.camera.commissioning import compute_max_cycle_s, take_snapshots
 from polefuse.camera.detector import Detector
 from polefuse.camera.pipeline import CameraPipeline
-from polefuse.camera.settings import load_camera_file
+from polefuse.camera.settings import PolePose, load_camera_file
 from polefuse.codec.bundle import load_bundle
+from polefuse.config.geography import LocalProjection
 from polefuse.config.pole_file import PoleFile, format_pole_file
 from polefuse.errors import InputError
 from polefuse.pole import DetectionEncoder, EncodedFrame
+from polefuse.pole.encoder import ServiceState
 from polefuse.wire.field_of_view import parse_fragment
 from polefuse.wire.view_code import ViewState
-from tests.support.camera import draw_scene, write_camera_file, write_video
+from tests.support.camera import (
+    POINTS_M,
+    draw_background,
+    draw_scene,
+    open_video_output,
+    write_camera_file,
+    write_video,
+)
 from tests.support.commands import wait_until
 from tests.support.pole.runner import KEY, POLE, MockReplica, get_view_code
 
@@ -57,6 +69,55 @@ def test_snapshot_of_a_camera_with_points_is_not_replaced(camera_path):
     assert camera_path.with_name("north.png").read_bytes() == original
     list(take_snapshots(write_camera_file(camera_path.parent, "north.mp4", has_points=False)))
     assert camera_path.with_name("north.png").read_bytes() != original
+
+
+@pytest.mark.parametrize(("coded_width", "rotation_deg"), [(440, 0), (640, 90), (640, 180)])
+def test_snapshot_is_upright_and_has_square_pixels(tmp_path, coded_width, rotation_deg):
+    expected = draw_background()
+    coded = np.rot90(cv2.resize(expected, (coded_width, 360)), -rotation_deg // 90).copy()
+    container, stream = open_video_output(tmp_path / "north.mp4")
+    stream.codec_context.height, stream.codec_context.width = coded.shape[:2]
+    stream.codec_context.sample_aspect_ratio = Fraction(640, coded_width)
+    stream.set_display_rotation(rotation_deg)
+    with container:
+        container.mux(stream.encode(av.VideoFrame.from_ndarray(coded)) + stream.encode())
+    list(take_snapshots(write_camera_file(tmp_path, "north.mp4")))
+    snapshot = cv2.imread(str(tmp_path / "north.png"))
+    assert snapshot.shape == expected.shape and cv2.absdiff(snapshot, expected).mean() < 5
+
+
+@pytest.mark.parametrize(
+    ("durations_s", "is_accepted"),
+    [([0.25], True), ([0.31], False), (4 * [0.08], True), (4 * [0.12], False)],
+)
+def test_detector_must_finish_while_its_image_can_be_sent(durations_s, is_accepted):
+    assert (sum(durations_s) <= compute_max_cycle_s(durations_s, latency_s=0.1)) == is_accepted
+
+
+@pytest.mark.parametrize(
+    ("is_geographic", "heading_deg", "expected_heading_deg"),
+    [(True, 103, 103), (True, 91, 90), (False, 103, 90)],
+)
+def test_geographic_points_follow_a_new_survey(
+    camera_path, is_geographic, heading_deg, expected_heading_deg
+):
+    text, unproject = camera_path.read_text(), LocalProjection(38, -122).unproject_position
+    for point_m in POINTS_M * is_geographic:
+        degrees = "latitude = {}, longitude = {}".format(*unproject(*point_m))
+        text = text.replace(f"position_m = {list(point_m)}", degrees)
+    camera_path.write_text(POLE_TABLE + text)
+    list(take_snapshots(camera_path))
+    encoder, views = DetectionEncoder(load_bundle("detections"), 0), []
+    encoder.set_service_state(ServiceState(pose=(38.0, -122.0, heading_deg)))
+
+    def has_view():
+        views.append(encoder.encode_frame(0)["north"])
+        return isinstance(views[-1], EncodedFrame)
+
+    with CameraPipeline(camera_path, encoder).run_threads(threading.Event()):
+        wait_until(has_view, 60)
+    expected_m = PolePose(38, -122, expected_heading_deg).localize_position(*unproject(18, 3))
+    assert views[-1].location_xy_m[0] == pytest.approx(expected_m, abs=0.25)
 
 
 def test_latitude_and_longitude_become_pole_local(camera_path):

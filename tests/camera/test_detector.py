@@ -57,3 +57,13 @@ def test_missing_and_damaged_models_are_refused(tmp_path):
     (tmp_path / "m").write_text("<html>")
     with pytest.raises(InputError, match=r"detector\.model"):
         Detector(DetectorSettings(str(tmp_path / "m"), "detr"))
+
+
+@pytest.mark.parametrize(
+    ("style", "box_unit", "message"),
+    [("yolov5", 160, "decoded boxes"), ("yolov8", 320, "decoded boxes"), ("rt-detr", 1, "a share")],
+)
+def test_boxes_in_other_units_are_refused(style, box_unit, message, tmp_path):
+    model = write_detector(tmp_path / "m", style, box_unit=box_unit)
+    with pytest.raises(InputError, match=message):
+        Detector(DetectorSettings(model, FORMATS[style]))

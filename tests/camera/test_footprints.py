@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
+from polefuse.camera.detector import Boxes
 from polefuse.camera.footprints import estimate_footprints
-from tests.support.camera import SIZE_PX, build_model, project_body
+from tests.support.camera import SIZE_PX, build_camera, build_model, project_body, project_points
 
 SIZES_M = {"car": (4.4, 1.8, 1.45), "bus": (12, 2.5, 3.1), "person": (0.5, 0.4, 1.7)}
 
@@ -52,3 +53,33 @@ def test_box_above_the_horizon_has_no_footprint_and_one_that_fills_the_image_is_
     centres_m, sigmas_m = estimate_footprints(model, boxes, ["car", "bus"], 1)
     assert np.isnan(centres_m[0]).all() and np.isfinite(centres_m[1]).all()
     assert sigmas_m[1].min() > 1
+
+
+def count_kept_people(camera, offset_m, bottom_m, top_m):
+    """Show 100 cars, each with a person at offset_m from it, between these heights."""
+    random, kept_count = np.random.default_rng(1), 0
+    for _ in range(100):
+        car_m = complex(random.uniform(14, 30), random.uniform(-4, 4))
+        heading_rad = random.uniform(0, 2 * np.pi)
+        person_m = car_m + offset_m * np.exp(1j * heading_rad)
+        corners_m = [
+            (person_m.real, person_m.imag + y_m, z_m)
+            for y_m in (-0.2, 0.2)
+            for z_m in (bottom_m, top_m)
+        ]
+        pixels = project_points(corners_m)
+        boxes_px = [
+            project_body(car_m, SIZES_M["car"], heading_rad),
+            [*pixels.min(axis=0), *pixels.max(axis=0)],
+        ]
+        boxes = Boxes(np.divide(boxes_px, SIZE_PX * 2), np.array([0.9, 0.7]), ["car", "person"])
+        kept_count += len(camera.locate_boxes(boxes)) - 1
+    return kept_count
+
+
+def test_driver_is_no_pedestrian_unlike_people_around_the_car(tmp_path):
+    camera = build_camera(tmp_path)
+    assert count_kept_people(camera, 0.1 + 0.4j, 0.9, 1.35) <= 5
+    for offset_m in (2.6, -2.6, 1.3j, 1.8 + 1.3j):
+        assert count_kept_people(camera, offset_m, 0, 1.1) == 100  # a child
+        assert count_kept_people(camera, offset_m, 0.8, 1.75) == 100  # an adult, half hidden

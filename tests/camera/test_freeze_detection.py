@@ -80,6 +80,13 @@ def test_frozen_still_street_is_found_within_10_s(rate_options):
     assert not any(faults[:15]) and set(faults[64:]) == {FROZEN_FAULT}
 
 
+@ENCODINGS
+def test_clock_within_the_scene_is_no_sign_of_life(rate_options):
+    live = list(draw_street(range(20, 380, 8), PEDESTRIAN_SIZE_PX))
+    faults = list_encoded_faults(live + 120 * live[-1:], rate_options, True, clock_row=130)
+    assert not any(faults[:45]) and set(faults[100:]) == {FROZEN_FAULT}
+
+
 def list_verdicts(gaps_s, still_timeout_s):
     """Show a road user after each of gaps_s, at 1 Hz, without key frames or noise."""
     empty, occupied = (

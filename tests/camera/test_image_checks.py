@@ -47,6 +47,14 @@ def test_camera_that_has_moved_before_the_start_is_blind_at_once():
     assert "moved" in monitor.find_fault(move_image(10), 0)
 
 
+def test_privacy_masks_do_not_vouch_for_another_view():
+    snapshot, other = BACKGROUND.copy(), draw_background(seed=1)
+    for image in (snapshot, other):
+        image[60:100, 50:215] = image[60:100, 420:600] = image[200:250, 290:350] = 0
+    assert ImageMonitor(snapshot, build_model(), 5).find_fault(snapshot, 0) is None
+    assert "does not match" in ImageMonitor(snapshot, build_model(), 5).find_fault(other, 0)
+
+
 def test_slow_creep_is_found():
     assert "moved" in list_faults(*(move_image(index / 20) for index in range(130)))[-1]
 

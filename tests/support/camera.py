@@ -10,9 +10,12 @@ import onnx
 import onnx.parser
 
 from polefuse.camera.calibration import calibrate_camera
+from polefuse.camera.detector import Detector
 from polefuse.camera.freeze_detection import FreezeDetector
 from polefuse.camera.image_checks import FROZEN_FAULT, ImageMonitor
-from polefuse.camera.settings import CameraSettings, ControlPoint, Lens
+from polefuse.camera.pipeline import CalibratedCamera
+from polefuse.camera.settings import CameraSettings, ControlPoint, DetectorSettings, Lens
+from polefuse.wire.field_of_view import find_inner_points
 
 SIZE_PX = (640, 360)
 POINTS_M = [(12, -4), (13, 5), (22, -9), (24, 10), (35, 0), (18, 1)]
@@ -92,7 +95,7 @@ def write_video(path, images):
 CONSTANT_BIT_RATE = dict.fromkeys(("b", "maxrate", "bufsize"), "150k")
 
 
-def list_encoded_faults(images, rate_options, has_clock, rate_hz=5, **settings):
+def list_encoded_faults(images, rate_options, has_clock, rate_hz=5, clock_row=22, **settings):
     """Return the fault of each image of an H.264 stream with a key frame every 2 s."""
     encoder, decoder = av.CodecContext.create("libx264", "w"), av.CodecContext.create("h264", "r")
     (encoder.width, encoder.height), encoder.pix_fmt = SIZE_PX, "yuv420p"
@@ -103,7 +106,8 @@ def list_encoded_faults(images, rate_options, has_clock, rate_hz=5, **settings):
     detector = FreezeDetector(CameraSettings("north", "", **settings).still_timeout_s)
     for index, image in enumerate(map(np.copy, images)):
         if has_clock:
-            cv2.putText(image, f"12:00:{index // rate_hz:02}", (10, 22), 0, 0.7, (255, 255, 255), 2)
+            text = f"12:00:{index // rate_hz:02}"
+            cv2.putText(image, text, (10, clock_row), 0, 0.7, (255, 255, 255), 2)
         frame = av.VideoFrame.from_ndarray(image)
         frame.pts = index
         (packet,) = encoder.encode(frame)
@@ -137,9 +141,9 @@ _FIND_RED_BOX = """
 """
 
 
-def write_detector(path, style, class_index=None, class_count=None):
+def write_detector(path, style, class_index=None, class_count=None, box_unit=None):
     """Write a model of 320 x 320 whose first two candidates are the red box, as a person."""
-    is_detr, box_unit = style == "detr", 320 if "detr" in style else 1
+    is_detr, box_unit = style == "detr", box_unit or (320 if "detr" in style else 1)
     class_index = int(is_detr) if class_index is None else class_index
     weights = np.zeros((1, 100, class_count or (92 if is_detr else 80)))
     weights[0, :2, class_index] = (8, 7) if "detr" in style else (0.95, 0.9)
@@ -152,7 +156,11 @@ def write_detector(path, style, class_index=None, class_count=None):
         "weights": weights + 4 * is_detr * (weights > 0),
         "biases": biases,
         "ones": np.ones((1, 100, 1)),
+        # Like a real model's, the other candidates lie throughout the image.
+        "is_box": (np.arange(100) < 2).reshape(1, 100, 1),
+        "other_boxes": [[[0] * 4] * 2 + [[index, index, 5, 5] for index in range(2, 100)]],
     }
+    constants["other_boxes"] = np.multiply(constants["other_boxes"], 3.2 / box_unit)
     outputs, tail = {
         "yolov8": ("float[1,A,B] output", "rows_first = Concat <axis = 2> (boxes, scores)\n"
                    "output = Transpose <perm = [0, 2, 1]> (rows_first)"),
@@ -163,7 +171,8 @@ def write_detector(path, style, class_index=None, class_count=None):
         detector (float[1,3,320,320] image) => ({outputs})
         <int64[3] column_axes = {{0, 1, 2}}, int64[3] row_axes = {{0, 1, 3}}> {{
             {_FIND_RED_BOX}
-            boxes = Mul(ones, box)
+            found_boxes = Mul(is_box, box)
+            boxes = Add(found_boxes, other_boxes)
             evidence = Mul(weights, is_found)
             scores = Add(evidence, biases)
             {tail}
@@ -173,6 +182,17 @@ def write_detector(path, style, class_index=None, class_count=None):
         model.graph.initializer.append(onnx.numpy_helper.from_array(np.float32(values), name))
     onnx.save(model, path)
     return str(path)
+
+
+def build_camera(directory, snapshot=None, settings=None, classes=None):
+    model = write_detector(directory / "model.onnx", "rt-detr")
+    detector = Detector(DetectorSettings(model, "rt-detr", classes=classes, thread_count=1))
+    snapshot = draw_background() if snapshot is None else snapshot
+    return CalibratedCamera(settings or build_settings(), snapshot, detector)
+
+
+def is_declared(polygon_m, position_m):
+    return bool(polygon_m) and find_inner_points(polygon_m, np.array([position_m], complex))[0]
 
 
 def write_camera_file(directory, source, has_points=True):

@@ -9,13 +9,10 @@ sensor's noise. The agent therefore needs one of these signs:
 Sign | Time until the camera is blind
 - All motion halts from one image to the next, with a road user in view that differs from the
   background in brightness: 1.5 s.
-- Whole images, or many textured blocks of the key frames, repeat exactly: `freeze_timeout_s`, and
-  up to 20 s if the encoder's quality drifts.
-- Neither the scene nor its noise changes for four times the longest such pause of the last hour: At
-  least 1 minute, and 10 minutes after a start.
+- Whole images repeat exactly: `freeze_timeout_s`.
+- The picture shows neither motion nor noise: `still_timeout_s`.
 
-The last is the only sign of a still street that freezes at a constant bit rate, so prefer a
-constant quality. It can also blind a camera whose street is suddenly closed. The fault ends as soon
-as anything moves. Keep on-screen text within the top and the bottom eighth of the image, since a
-clock elsewhere counts as motion.
+The last also blinds a camera on a still street, if its encoder hides the noise. The fault ends as
+soon as anything moves. The top and the bottom eighth of the image are ignored, and so is a clock
+that shows its seconds elsewhere. Any other text that changes counts as motion.
 """

@@ -3,8 +3,9 @@
 import base64
 import importlib.resources
 import math
+import statistics
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Final
 
@@ -20,8 +21,10 @@ from polefuse.config.files import replace_file
 from polefuse.constants import FRAME_PERIOD_S, SECOND_NS
 from polefuse.errors import InputError
 from polefuse.wire.field_of_view import Polygon
-from polefuse.wire.view_code import MAX_EVIDENCE_AGE_NS
+from polefuse.wire.view_code import MAX_EVIDENCE_AGE_NS, MAX_VIEW_AGE_NS
 
+_TIMED_RUN_COUNT: Final = 3
+_DURATION_RESERVE: Final = 1.1  # for decoding, the image checks and the agent
 _GRID_SPACING_M: Final = 5
 _SAMPLES_PER_LINE: Final = 2000
 _WHITE, _YELLOW, _CYAN = (255, 255, 255), (255, 220, 0), (0, 220, 255)
@@ -120,6 +123,19 @@ def _describe_calibration(camera: CalibratedCamera) -> Iterator[str]:
         yield f"  it sees {kind} within {_describe_polygon(polygon_m)}"
 
 
+def compute_max_cycle_s(durations_s: Sequence[float], latency_s: float) -> float:
+    """Return the limit for the sum of durations_s, the detector's time for each camera."""
+    # An image waits for the detector until the next one arrives, and then for the next frame.
+    delay_s, cycle_s = latency_s + 2 * FRAME_PERIOD_S, sum(durations_s)
+    # It must be sent while it is a view, and stay evidence until the next one has been sent.
+    scale = min(
+        (MAX_VIEW_AGE_NS / SECOND_NS - delay_s) / max(durations_s),
+        (MAX_EVIDENCE_AGE_NS / SECOND_NS - delay_s) / (cycle_s + max(durations_s)),
+    )
+    # A detector that finishes within a frame makes no image wait that long.
+    return max(scale * cycle_s / _DURATION_RESERVE, FRAME_PERIOD_S / 2)
+
+
 def check_calibrations(path: Path) -> Iterator[str]:
     """Calibrate each camera, and draw the result over its snapshot. Yield lines for the user."""
     file = load_camera_file(path)
@@ -129,19 +145,20 @@ def check_calibrations(path: Path) -> Iterator[str]:
         camera = CalibratedCamera(settings, snapshot, detector)
         yield from _describe_calibration(camera)
         image = cv2.resize(snapshot, camera.input_size_px, interpolation=cv2.INTER_AREA)
-        start_s = time.monotonic()
-        detections = camera.locate_boxes(detector.detect_boxes(np.asarray(image, np.uint8)))
-        durations_s.append(time.monotonic() - start_s)
+        run_times_s = []
+        for _ in range(_TIMED_RUN_COUNT):
+            start_s = time.monotonic()
+            detections = camera.locate_boxes(detector.detect_boxes(np.asarray(image, np.uint8)))
+            run_times_s.append(time.monotonic() - start_s)
+        durations_s.append(statistics.median(run_times_s))
         detections = [item for item in detections if item["score"] >= 0.5]
         for item in detections:
             yield "  found {class} at ({x_m:.1f}, {y_m:.1f}), score {score:.2f}".format_map(item)
         overlay_path = path.parent / f"{settings.name}.grid.png"
         _write_file(overlay_path, _encode_png(_draw_overlay(snapshot, camera, detections)))
         yield f"  wrote {overlay_path}, with a grid of {_GRID_SPACING_M} m"
-    # An image must stay evidence until the next one of its camera has been processed and sent.
     cycle_s, latency_s = sum(durations_s), max(camera.latency_s for camera in file.cameras)
-    spare_s = MAX_EVIDENCE_AGE_NS / SECOND_NS - latency_s - FRAME_PERIOD_S
-    limit_s = spare_s * cycle_s / (cycle_s + max(durations_s))
+    limit_s = compute_max_cycle_s(durations_s, latency_s)
     yield f"the detector needs {1000 * cycle_s:.0f} ms for one image of every camera"
     if cycle_s > limit_s:
         raise InputError(

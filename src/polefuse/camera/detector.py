@@ -30,6 +30,7 @@ _NO_OBJECT_WEIGHT: Final = 0.1
 _YOLO_PADDING: Final = 114 / 255
 _MAX_OVERLAP: Final = 0.6  # intersection over union, of two boxes of one kind
 _MAX_BOX_COUNT: Final = 100
+_MAX_RELATIVE_CENTRE, _SCORE_TOLERANCE = 2.0, 0.01
 _DEFAULT_MAX_THREAD_COUNT: Final = 4  # More gain little, and on a shared machine they add delay.
 _DEFAULT_MASK_SIZE: Final = 64
 
@@ -70,9 +71,16 @@ class Detector:
         try:
             self._session = _open_session(settings)
             self._prepare_inputs()
-            self._select_classes(self._session.run(None, self._inputs))
+            outputs = self._session.run(None, self._inputs)
+            self._select_classes(outputs)
+            self._validate_units(*self._decode_outputs(outputs, slice(None)))
         except Exception as error:  # the exceptions of ONNX Runtime share no other base
             raise InputError(f"detector.model {settings.model}: {error}") from None
+
+    @property
+    def class_indices(self) -> set[int]:
+        """The published classes that the model can report."""
+        return {get_label(name).class_index for name in self._names}
 
     def get_image_size_px(self, size_px: tuple[int, int]) -> tuple[int, int]:
         """Return the width and height to which detect_boxes needs an image of size_px resized."""
@@ -141,6 +149,26 @@ class Detector:
         if not names:
             raise InputError("classes names no road user")
         self._class_indices, self._names = list(names), list(names.values())
+
+    def _validate_units(self, edges: Floats, scores: NDArray[Any]) -> None:
+        """Refuse candidates that are not in the units of the format, and so would find nobody."""
+        height, width = self._tensor.shape[2:]
+        max_centre = (edges[:, :2] + edges[:, 2:]).max() / 2
+        if self._settings.format != "yolo":
+            if max_centre > _MAX_RELATIVE_CENTRE:
+                raise InputError(
+                    f"a box's centre is at {max_centre:.0f}, expected a share of the image's size"
+                )
+        # Each cell of YOLO's grid has a candidate, whatever the image shows.
+        elif max_centre < min(width, height) / 2:
+            raise InputError(
+                f"its boxes' centres end at {max_centre:.1f}, expected pixels throughout its input "
+                f"of {width}x{height}; export it with decoded boxes in pixels"
+            )
+        if scores.min() < -_SCORE_TOLERANCE or scores.max() > 1 + _SCORE_TOLERANCE:
+            raise InputError(
+                f"its scores run from {scores.min():.2f} to {scores.max():.2f}, expected 0 to 1"
+            )
 
     def _decode_outputs(
         self, outputs: list[NDArray[Any]], classes: list[int] | slice

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 _Levels = NDArray[np.float32]  # grey levels
 
-# On-screen text, such as a clock, lies within this share of the height at the top and the bottom.
+# On-screen text mostly lies within this share of the height at the top and the bottom.
 _TEXT_MARGIN: Final = 0.125
 # Their first plane has the grey levels, so they need no conversion.
 _PLANAR_FORMATS: Final = ("yuv420p", "yuvj420p", "yuv422p", "yuvj422p")
@@ -38,6 +38,11 @@ _FULL_MOTION_SHARE, _RESIDUAL_MOTION_SHARE = 0.6, 0.12
 # Of the cells that changed last, this share shows no background, unlike after a road user has left.
 _MIN_FOREGROUND_SHARE: Final = 0.2
 _BACKGROUND_RATE: Final = 10.0  # grey levels per second, by which a running median follows
+
+# A cell shows a clock if it has changed this often in a row, each time after whole seconds.
+_MIN_TICK_COUNT, _MAX_TICK_INTERVAL_S, _TICK_TOLERANCE_S = 5, 3, 0.25
+_CLOCK_EXTENT: Final = np.ones((5, 49), np.uint8)  # in cells, around its seconds
+_CLOCK_TIMEOUT_S: Final = 30.0
 
 _NOISE_WINDOW_S: Final = 2.0
 # The energy of a window's steps over that of their sum is near 1 while an encoder refines an image.
@@ -123,6 +128,33 @@ class _NoiseDetector:
         return has_noise
 
 
+class _ClockFilter:
+    """Holds the part of a picture still that shows a clock, which runs on during a freeze."""
+
+    def __init__(self, pixels: _Levels, cells: _Levels) -> None:
+        self._previous_cells, self._output = cells, (pixels, cells)
+        self._changed_s, self._ticked_s = np.full((2, *cells.shape), -np.inf)
+        self._tick_counts = np.zeros(cells.shape, np.int64)
+
+    def filter_sample(
+        self, pixels: _Levels, cells: _Levels, time_s: float
+    ) -> tuple[_Levels, _Levels]:
+        """Return pixels and cells, with their previous values around a clock."""
+        is_changed, self._previous_cells = _find_changed_cells(cells, self._previous_cells), cells
+        intervals_s = time_s - self._changed_s[is_changed]
+        errors_s = np.abs(intervals_s - intervals_s.round().clip(1, _MAX_TICK_INTERVAL_S))
+        counts = (self._tick_counts[is_changed] + 1) * (errors_s < _TICK_TOLERANCE_S)
+        self._tick_counts[is_changed], self._changed_s[is_changed] = counts, time_s
+        self._ticked_s[is_changed & (self._tick_counts >= _MIN_TICK_COUNT)] = time_s
+        if (is_ticking := time_s - self._ticked_s < _CLOCK_TIMEOUT_S).any():
+            mask = cv2.dilate(is_ticking.astype(np.uint8), _CLOCK_EXTENT)
+            pixel_mask = cv2.resize(mask, pixels.shape[::-1], interpolation=cv2.INTER_NEAREST)
+            pixels = np.where(pixel_mask, self._output[0], pixels)
+            cells = np.where(mask, self._output[1], cells)
+        self._output = pixels, cells
+        return self._output
+
+
 class _Picture:
     """The evidence on the images of one size."""
 
@@ -132,6 +164,7 @@ class _Picture:
         pixels, self._reference = _sample_levels(rows)
         self._halts = _HaltDetector(self._reference, time_s)
         self._noise = _NoiseDetector(pixels, time_s)
+        self._clock = _ClockFilter(pixels, self._reference)
         self._changed_s, self._follows_key_frame, self._is_intra_only = time_s, False, True
 
     def add_image(self, rows: NDArray[np.uint8], is_key_frame: bool, time_s: float) -> None:
@@ -139,7 +172,7 @@ class _Picture:
         self._follows_key_frame |= is_key_frame
         self._is_intra_only &= is_key_frame
         if time_s - self.sample_s >= _SAMPLE_INTERVAL_S:
-            self._add_sample(*_sample_levels(rows), time_s)
+            self._add_sample(*self._clock.filter_sample(*_sample_levels(rows), time_s), time_s)
 
     def _add_sample(self, pixels: _Levels, cells: _Levels, time_s: float) -> None:
         noise_start_s = self._noise.start_s

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from polefuse.camera.detector import Image
 from polefuse.camera.geometry import CameraModel
 
+DARK_FAULT: Final = "its image is dark or covered"
 FROZEN_FAULT: Final = "its image is frozen"
 _SAMPLE_STRIDE: Final = 3
 _MIN_CONTRAST: Final = 4.0  # the standard deviation of the grey levels
@@ -29,6 +30,8 @@ _COMPARISON_SIZE_PX: Final = (
 _WINDOW: Final = cv2.createHanningWindow((_TILE_SIZE_PX, _TILE_SIZE_PX), cv2.CV_32F)
 _MIN_PEAK: Final = 0.2  # of a tile's phase correlation; unrelated tiles have 0.05 to 0.17
 _MIN_MATCH_COUNT: Final = 3
+# A privacy mask is a black area of at least this size. The camera draws it, so it matches always.
+_MAX_MASK_LEVEL, _MASK_KERNEL = 4, np.ones((9, 9), np.uint8)
 # At 30 m from a camera 7 m high, this angle is 1 m on the ground.
 _MAX_TURN_DEG: Final = 0.4
 _MAX_PIXEL_DEG: Final = 0.25  # so that rounding is no knock with a wide-angle lens
@@ -39,15 +42,23 @@ _REFERENCE_INTERVAL_S: Final = 30.0
 Spectra = list[NDArray[Any]]  # by tile, in OpenCV's packed form
 
 
-def _compute_spectra(image: Image) -> Spectra:
+def _find_masks(image: Image) -> NDArray[np.bool_]:
+    """Return the pixels in and beside the privacy masks of image, which has _COMPARISON_SIZE_PX."""
+    is_black = (image.max(axis=2) <= _MAX_MASK_LEVEL).astype(np.uint8)
+    masks = cv2.dilate(cv2.erode(is_black, _MASK_KERNEL), _MASK_KERNEL, iterations=2)
+    return np.asarray(masks[_MARGIN_PX:-_MARGIN_PX], np.bool_)
+
+
+def _compute_spectra(image: Image, is_masked: NDArray[np.bool_]) -> Spectra:
     """Return the phases of each tile's edges, which outlast a change of the lighting."""
     grey = cv2.resize(cv2.cvtColor(image, cv2.COLOR_RGB2GRAY), _COMPARISON_SIZE_PX)
     smooth = cv2.GaussianBlur(grey[_MARGIN_PX:-_MARGIN_PX].astype(np.float32), (3, 3), 0)
     edges = cv2.magnitude(cv2.Sobel(smooth, -1, 1, 0), cv2.Sobel(smooth, -1, 0, 1))
     spectra = []
-    for row in np.split(edges, _TILE_ROW_COUNT):
-        for tile in np.split(row, _TILE_COLUMN_COUNT, axis=1):
-            spectrum = cv2.dft((tile - cv2.mean(tile)[0]) * _WINDOW)
+    for row in np.split(np.stack([edges, ~is_masked]), _TILE_ROW_COUNT, axis=1):
+        for tile, weights in np.split(row, _TILE_COLUMN_COUNT, axis=2):
+            mean = cv2.mean(tile, weights.astype(np.uint8))[0]
+            spectrum = cv2.dft((tile - mean) * weights * _WINDOW)
             power = cv2.mulSpectrums(spectrum, spectrum, 0, conjB=True)
             spectra.append(cv2.divSpectrums(spectrum, np.sqrt(np.abs(power)), 0))
     return spectra
@@ -58,8 +69,9 @@ class ImageMonitor:
 
     def __init__(self, snapshot: Image, model: CameraModel, freeze_timeout_s: float) -> None:
         resized = cv2.resize(snapshot, _COMPARISON_SIZE_PX, interpolation=cv2.INTER_AREA)
+        self._is_masked = _find_masks(np.asarray(resized, np.uint8))
         # The snapshot, and then a recent image that matched one of them, for gradual changes.
-        self._references = [_compute_spectra(np.asarray(resized, np.uint8))]
+        self._references = [_compute_spectra(np.asarray(resized, np.uint8), self._is_masked)]
         scales = np.divide(model.size_px, _COMPARISON_SIZE_PX)[::-1]
         self._degrees_per_px = np.degrees(scales / model.focal_length_px).clip(max=_MAX_PIXEL_DEG)
         self._freeze_timeout_s = freeze_timeout_s
@@ -76,12 +88,12 @@ class ImageMonitor:
         """Return why image, which is processed at the monotonic time_s, cannot be used."""
         samples = np.ascontiguousarray(image[::_SAMPLE_STRIDE, ::_SAMPLE_STRIDE, 1])
         if cv2.meanStdDev(samples)[1].item() < _MIN_CONTRAST:
-            return "its image is dark or covered"
+            return DARK_FAULT
         self._update_frozen_state(zlib.crc32(samples.data), time_s)
         if self._is_frozen:
             return FROZEN_FAULT
         if time_s - self._compared_s >= _COMPARISON_INTERVAL_S:
-            self._compare_background(_compute_spectra(image), time_s)
+            self._compare_background(_compute_spectra(image, self._is_masked), time_s)
         return self._mismatch if self._mismatch_count >= _CONFIRMATION_COUNT else None
 
     def _update_frozen_state(self, checksum: int, time_s: float) -> None:

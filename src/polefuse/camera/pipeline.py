@@ -17,21 +17,26 @@ from av.video.reformatter import VideoReformatter
 
 from polefuse.camera.calibration import calibrate_camera
 from polefuse.camera.detector import Boxes, Detector, Image
-from polefuse.camera.field_of_view import compute_field_of_view, draw_region, find_inner_pixels
-from polefuse.camera.footprints import estimate_footprints
+from polefuse.camera.field_of_view import GroundProjection, draw_region, find_inner_pixels
+from polefuse.camera.footprints import estimate_footprints, find_occupants
 from polefuse.camera.freeze_detection import FreezeDetector
 from polefuse.camera.geometry import add_height
-from polefuse.camera.image_checks import FROZEN_FAULT, ImageMonitor
-from polefuse.camera.settings import CameraSettings, load_camera_file
+from polefuse.camera.image_checks import DARK_FAULT, FROZEN_FAULT, ImageMonitor
+from polefuse.camera.settings import CameraSettings, PolePose, load_camera_file, localize_points
 from polefuse.camera.stream import StreamError, VideoImage, follow_camera
+from polefuse.camera.visibility import VisibilityMonitor
 from polefuse.constants import FRAME_PERIOD_S, SECOND_NS
 from polefuse.errors import InputError
 from polefuse.pole.detections import DetectionEncoder
+from polefuse.wire.field_of_view import FieldOfView
 
 _MAX_ASPECT_ERROR: Final = 0.01
 # A stream of 10 Hz with jitter loses no image, and a faster one costs little more.
 _MIN_IMAGE_INTERVAL_S: Final = 0.8 * FRAME_PERIOD_S
 _WAIT_TIMEOUT_S: Final = 0.2
+# The site's pose replaces [pole] if it moves a geographic point by more. A smaller difference is
+# taken for a correction that the site has adopted for this camera's points, and so must stay.
+_MAX_POSE_DIFFERENCE_M: Final = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -56,17 +61,55 @@ class CalibratedCamera:
 
     def __init__(self, settings: CameraSettings, snapshot: Image, detector: Detector) -> None:
         size_px = snapshot.shape[1], snapshot.shape[0]
-        self.settings, self.calibration = settings, calibrate_camera(settings, size_px)
-        self._detector, self._model = detector, self.calibration.model
+        self.settings, self._snapshot, self._detector = settings, snapshot, detector
         self.input_size_px = detector.get_image_size_px(size_px)
         self._input_scale = math.sqrt(math.prod(self.input_size_px) / math.prod(size_px))
         self._region = draw_region(size_px, settings.region_px)
-        self.field_of_view_m = compute_field_of_view(self._model, self._region, self._input_scale)
+        self._pose: PolePose | None = None  # the site's
+        self._pose_fault: str | None = None
+        self._fit_model(settings)
         self.monitor = ImageMonitor(snapshot, self._model, settings.freeze_timeout_s)
         self._freeze_detector = FreezeDetector(settings.still_timeout_s)
         # Each keeps the tables of one conversion. Resizing is cheaper before that to RGB.
         self._resizer, self._converter = VideoReformatter(), VideoReformatter()
         self.locate_boxes(Boxes(np.array([[0.4, 0.8, 0.6, 0.9]]), np.ones(1), ["car"]))  # compiles
+
+    @property
+    def field_of_view_m(self) -> FieldOfView:
+        """The ground that the snapshot, and then the recent images, show."""
+        return self._visibility.field_of_view_m
+
+    def apply_pose(self, pose: PolePose) -> None:
+        """Give the following detections relative to pose, by which the nodes will place them."""
+        if pose == self._pose:
+            return
+        self._pose, self._pose_fault = pose, None
+        try:
+            settings = localize_points(self.settings, pose)
+            points = settings.points, self.settings.points
+            new_m, old_m = np.array([[item.position_m for item in items] for items in points])
+            if (shift_m := np.hypot(*(new_m - old_m).T).max()) <= _MAX_POSE_DIFFERENCE_M:
+                settings = self.settings
+            else:
+                message = "camera %s: using the site's %s, which is %.1f m off [pole] at a point"
+                logger.warning(message, settings.name, pose, shift_m)
+            if settings != self._fitted_settings:
+                self._fit_model(settings)
+        except (InputError, ValueError) as error:
+            self._pose_fault = f"its points do not fit the site's pose of the pole: {error}"
+
+    def _fit_model(self, settings: CameraSettings) -> None:
+        height, width = self._region.shape
+        self.calibration = calibrate_camera(settings, (width, height))
+        self._fitted_settings, self._model = settings, self.calibration.model
+        class_indices = self._detector.class_indices
+        ground = GroundProjection(self._model, self._region, self._input_scale, class_indices)
+        self._visibility = VisibilityMonitor(self._snapshot, ground)
+        if not any(ground.compute_field_of_view()):
+            raise InputError(
+                f"camera {settings.name!r}: it can find neither cars nor pedestrians anywhere; "
+                "check region_px, detector.classes and detector.input_size_px"
+            )
 
     def mark_freeze(self, item: VideoImage | StreamError) -> VideoImage | StreamError:
         """Return item with is_frozen. The decoding thread must pass every item."""
@@ -79,6 +122,8 @@ class CalibratedCamera:
 
     def process_frame(self, frame: av.VideoFrame, time_s: float) -> list[dict[str, Any]] | str:
         """Return the detections in frame, or why it cannot be used. time_s is monotonic."""
+        if self._pose_fault:
+            return self._pose_fault
         width, height = self._model.size_px
         if abs(frame.width * height / (frame.height * width) - 1) > _MAX_ASPECT_ERROR:
             return f"its images are {frame.width}x{frame.height}, its snapshot {width}x{height}"
@@ -88,9 +133,12 @@ class CalibratedCamera:
         if fault := self.monitor.find_fault(image, time_s):
             return fault
         try:
-            return self.locate_boxes(self._detector.detect_boxes(image))
+            boxes = self._detector.detect_boxes(image)
         except FloatingPointError as error:
             return str(error)
+        if not self._visibility.add_image(image, boxes.edges[boxes.scores >= 0.5], time_s):
+            return DARK_FAULT
+        return self.locate_boxes(boxes)
 
     def locate_boxes(self, boxes: Boxes) -> list[dict[str, Any]]:
         """Return the detections of the boxes that stand on the ground within the region."""
@@ -98,6 +146,7 @@ class CalibratedCamera:
         centres_m, sigmas_m = estimate_footprints(model, boxes_px, boxes.names, self._input_scale)
         # A footprint beyond the image's border belongs to the region's nearest pixel.
         pixels = model.project_points(add_height(centres_m)).clip(0, np.subtract(model.size_px, 1))
+        is_occupant = find_occupants(model, boxes_px, boxes.names, centres_m, boxes.scores)
         return [
             {
                 "x_m": centres_m[index, 0],
@@ -107,7 +156,7 @@ class CalibratedCamera:
                 "score": boxes.scores[index],
                 "class": boxes.names[index],
             }
-            for index in np.flatnonzero(find_inner_pixels(self._region, pixels))
+            for index in np.flatnonzero(find_inner_pixels(self._region, pixels) & ~is_occupant)
         ]
 
 
@@ -126,8 +175,8 @@ class CameraPipeline:
         # At most one item per camera, in the order in which the cameras began to wait.
         self._pending: dict[CalibratedCamera, VideoImage | StreamError] = {}
         self._states: dict[CalibratedCamera, str] = {}  # as last logged
+        self._fields_m: dict[CalibratedCamera, FieldOfView] = {}  # as last declared
         for camera in self._cameras:
-            encoder.set_field_of_view(camera.field_of_view_m, camera.settings.name)
             encoder.submit_image(None, 0, camera.settings.name)
 
     @contextlib.contextmanager
@@ -140,10 +189,11 @@ class CameraPipeline:
             finally:
                 stop_event.set()
 
+        follow_source = functools.partial(follow_camera, get_wall_error_s=self._get_wall_error_s)
         tasks: list[Callable[[threading.Event], None]] = [self._run_detector]
         for camera in self._cameras:
             publish = functools.partial(self._replace_pending, camera)
-            tasks.append(functools.partial(follow_camera, camera.settings, publish))
+            tasks.append(functools.partial(follow_source, camera.settings, publish))
         threads = [threading.Thread(target=run_task, args=[task], daemon=True) for task in tasks]
         for thread in threads:
             thread.start()
@@ -153,6 +203,9 @@ class CameraPipeline:
             stop_event.set()
             for thread in threads:  # native code that outlives the interpreter would abort it
                 thread.join()
+
+    def _get_wall_error_s(self) -> float:
+        return self._encoder.service_state.wall_error_ns / SECOND_NS
 
     def _replace_pending(self, camera: CalibratedCamera, item: VideoImage | StreamError) -> None:
         item = camera.mark_freeze(item)
@@ -175,6 +228,8 @@ class CameraPipeline:
 
     def _submit_item(self, camera: CalibratedCamera, item: VideoImage | StreamError) -> None:
         name = camera.settings.name
+        if pose := self._encoder.service_state.pose:
+            camera.apply_pose(PolePose(*pose))
         if isinstance(item, StreamError):
             if not camera.settings.is_stream:
                 camera.monitor.forget_images()
@@ -184,9 +239,19 @@ class CameraPipeline:
         elif isinstance(detections := camera.process_frame(item.frame, time.monotonic()), str):
             self._report_fault(camera, detections)
         else:
+            self._declare_field(camera)
             self._encoder.submit_image(detections, round(item.capture_s * SECOND_NS), name)
             clock = "the camera's clock" if item.has_camera_time else "their arrival"
             self._log_state(camera, logging.INFO, f"working, with images timed by {clock}")
+
+    def _declare_field(self, camera: CalibratedCamera) -> None:
+        name, field_m = camera.settings.name, camera.field_of_view_m
+        if field_m != self._fields_m.get(camera):
+            self._fields_m[camera] = field_m
+            self._encoder.set_field_of_view(field_m, name)
+            areas_m2 = (cv2.contourArea(np.array(item or [(0, 0)], np.float32)) for item in field_m)
+            message = "camera %s: sees vehicles on %.0f square metres, and pedestrians on %.0f"
+            logger.info(message, name, *areas_m2)
 
     def _report_fault(self, camera: CalibratedCamera, fault: str) -> None:
         self._encoder.submit_image(None, 0, camera.settings.name)

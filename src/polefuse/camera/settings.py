@@ -53,6 +53,13 @@ class ControlPoint(Record, frozen=True):
             raise ValueError("expected either position_m, or latitude and longitude")
 
 
+class _LocalizedPoint(ControlPoint, frozen=True):
+    """It keeps any latitude and longitude beside the position_m that follows from them."""
+
+    def __post_init__(self) -> None:
+        pass
+
+
 class Lens(Record, frozen=True):
     """What is known of a lens, in the pixels of the snapshot."""
 
@@ -76,6 +83,7 @@ class CameraSettings(Record, frozen=True):
     points: Annotated[tuple[ControlPoint, ...], Meta(max_length=100)] = ()
     lens: Lens = Lens()
     region_px: Annotated[tuple[_Pair, ...], Meta(min_length=3, max_length=100)] = ()
+    ca_file: str | None = None  # for rtsps; None: the system's authorities
     latency_s: Annotated[float, Meta(ge=0, le=0.5)] = 0.1
     freeze_timeout_s: Annotated[float, Meta(ge=0.5, le=60)] = 5.0
     # With inf, an empty street stays observed and places no calls, but a picture that freezes on it
@@ -85,6 +93,10 @@ class CameraSettings(Record, frozen=True):
     @property
     def is_stream(self) -> bool:
         return self.source.startswith(_STREAM_PREFIXES)
+
+    @property
+    def uses_tls(self) -> bool:
+        return self.source.startswith("rtsps://")
 
 
 class DetectorSettings(Record, frozen=True):
@@ -129,7 +141,7 @@ def _resolve_point(point: ControlPoint, pole: PolePose | None, label: str) -> Co
         raise ValueError(
             f"{label} is {range_m:.0f} m from the pole, above the limit of {MAX_RANGE_M:.0f} m"
         )
-    return ControlPoint(point.pixel, position_m)
+    return _LocalizedPoint(point.pixel, position_m, point.latitude, point.longitude)
 
 
 def _resolve_camera(
@@ -140,6 +152,16 @@ def _resolve_camera(
         if not (directory / camera.source).is_file():
             raise ValueError(f"source of {label} is neither an rtsp:// address nor a file")
         camera = replace(camera, source=str(directory / camera.source))
+    if camera.ca_file is not None:
+        if not (directory / camera.ca_file).is_file():
+            raise ValueError(f"ca_file of {label} is not a file: {directory / camera.ca_file}")
+        camera = replace(camera, ca_file=str(directory / camera.ca_file))
+    return localize_points(camera, pole)
+
+
+def localize_points(camera: CameraSettings, pole: PolePose | None) -> CameraSettings:
+    """Return camera with the position_m that its geographic points have at the pose pole."""
+    label = f"camera {camera.name!r}"
     points = (
         _resolve_point(point, pole, f"point {number} of {label}")
         for number, point in enumerate(camera.points, 1)

@@ -1,0 +1,44 @@
+# Which ground does an image show?
+
+**Problem.** A camera called [a black or covered road observed](bug-hidden-ground-observed.md). Plain asphalt has no contrast either, and a dim street must keep its view.
+
+| Option | Verdict |
+|---|---|
+| Contrast of the declared ground as a whole | A lit half vouches for a dark one. |
+| Blind if any part is hidden | Most streets have a dark corner at night. |
+| Cells without detail that are dark, or that form an area in which 4% of the image has lost the snapshot's detail | Chosen. The rest of the ground stays declared. |
+
+## Thresholds
+
+Three images of `vtest.avi` were changed as below, given Gaussian noise, encoded as H.264 key frames at CRF 23, and judged against a daylight snapshot. The table has the hidden share of the image, with noise of 2 and of 8 grey levels.
+The thresholds were chosen on these same images. No real night, snow or fog was available.
+
+| Change | Detail up to 2, level below 24 | Up to 1.5, below 14 | Up to 2.5 times the noise, below 14 (chosen) |
+|---|---|---|---|
+| None | 0, 0 | 0, 0 | 0, 0 |
+| Brightness × 0.5 | 0.01, 0.01 | 0, 0 | 0, 0 |
+| × 0.3 | 0.20, 0.08 | 0.02, 0 | 0.03, 0.03 |
+| × 0.2 | 0.41, 0.36 | 0.12, 0.05 | 0.12, 0.15 |
+| × 0.1 | 0.80, 0.73 | 0.52, 0.43 | 0.47, 0.76 |
+| Fog that leaves 15% of the contrast | 0, 0 | 0, 0 | 0, 0 |
+| Fog that leaves 5% | 0.93, 0.83 | 0.83, 0 | 0.71, 0.93 |
+| Half the image at level 8 | 0.50, 0.50 | 0.50, 0.49 | 0.50, 0.50 |
+| Half at level 170 | 0.50, 0.50 | 0.50, 0.30 | 0.50, 0.50 |
+| Half blurred | 0.51, 0.49 | 0.50, 0 | 0.50, 0.51 |
+
+The first guess gave up a dim lawn. Fixed lower thresholds took noise for detail, and at 1.0 a noisy black half was not found at all. A check takes 1 ms, up to four times a second.
+
+## Changes over time
+
+A cell is hidden after 1 s, and visible again after 10 s, so that neither a black car nor headlights change the declaration. The boxes of likely road users keep their cells' state.
+The field shrinks at once, and grows at most once a minute. With under a tenth of the ground left, the camera is blind for that image and keeps its field, so the first good image restores it.
+
+An agent that flagged its uploads until each replica had all fragments stayed incomplete for 9.7 s with one fragment, and would for 40 s with a camera's five. The replicas share fragments, so two suffice.
+
+## The polygon
+
+A declaration has 12 vertices per kind, and nodes apply the even-odd rule, so a hole needs no new format: the outline runs to it and back. A greedy search then removes the vertex or edge that costs the least ground and adds no cell more than 1 m outside.
+
+## What the image cannot decide
+
+A cover with detail of its own, such as a leaf over part of the lens, looks like a parked truck. A grey or pixelated privacy mask that the snapshot already has looks like asphalt, and needs `region_px`.
