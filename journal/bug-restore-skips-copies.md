@@ -19,3 +19,8 @@ each directory, so that one with an earlier history is left alone.
 
 A tester model of that fix kept the former member running. A node listed its stored histories only at its start, so the restore missed that copy. Each worker now
 rereads the list after every site revision, in a thread. The test is `test_restore_uses_the_history_of_a_former_member_that_keeps_running`.
+
+## One failure of the temporary member's test
+
+`test_restore_uses_the_newer_backup_of_a_temporary_member` once read 410 for a delivered result. [A backup had ended too early](votes-without-proofs.md#the-backup), which 36e8ef54 fixed.
+Afterwards the test passed 12 of 12 runs, three at a time on three shared cores. Its log is gone, so no run can prove that this was the only cause.

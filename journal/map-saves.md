@@ -37,5 +37,6 @@ In Chromium, on `polefuse up` with three nodes, one run each:
 | Fault | The editor said | After | Then |
 |---|---|---|---|
 | The first node is paused before the save | Saved | 4.5 s | |
+| The saving node is killed after 0.15 or 0.45 s | Saved | 1.6 and 1.8 s | |
 | All nodes are paused as the request is sent | May or may not be saved | 6.9 s | Not saved 10 s after they resumed |
 | Two nodes are paused | Failed | 7.4 s | Not saved after they resumed and `site pull` ran |
