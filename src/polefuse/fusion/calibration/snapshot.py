@@ -152,8 +152,9 @@ class SnapshotCodec:
         cleared_rows = np.setdiff1d(np.flatnonzero(monitors["is_faulty"]), rows)
         self._clear_faults(cleared_rows)
         self._restore_records(rows, records)
-        # A doubt about a pole without partners concerns its knock.
-        is_reviewed = (records["verified_mask"] == 0) & ~records["has_proposal"]
+        # A doubt about a pole without partners concerns its knock, as does one that a snapshot had.
+        is_reviewed = (records["verified_mask"] == 0) | self._state.reviews["is_doubtful"][rows]
+        is_reviewed &= ~records["has_proposal"]
         self._state.reviews["is_doubtful"][rows] = is_reviewed & records["is_doubtful"]
         monitors["is_doubtful"][rows[is_reviewed & records["knock"].any(axis=1)]] = False
         # A snapshot may be older than the fault, whose flag would end without its evidence.

@@ -61,7 +61,7 @@ class DeclarationTable:
 
     def __init__(self) -> None:
         self._transfers: dict[int, Transfer] = {}  # by pole ID
-        self._declarations: dict[int, Declaration] = {}  # of _transfers
+        self._declarations: dict[int, Declaration] = {}  # of _transfers, once they are needed
         self._sensor_sets: dict[int, SensorSet] = {}
         self._cache_key: tuple[int, int] | None = None  # of _sensor_sets
 
@@ -77,7 +77,7 @@ class DeclarationTable:
             transfer = self._transfers[pole] = Transfer(pole, run_id, fragment.revision)
         if fragment.position not in transfer.fragments:
             transfer.fragments[fragment.position] = fragment
-            self._declarations[pole] = _assemble_declaration(transfer.fragments)
+            self._declarations.pop(pole, None)
             self._cache_key = None
         return True
 
@@ -119,6 +119,8 @@ class DeclarationTable:
     def _build_sensor_set(self, pole: int, session: PoleSession, frame: int) -> SensorSet:
         run_id, transfer = session.boot_id % RUN_ID_COUNT, self._transfers.get(pole)
         revision, declaration = FIRST_REVISION, Declaration()
+        if transfer and pole not in self._declarations:
+            self._declarations[pole] = _assemble_declaration(transfer.fragments)
         if transfer and transfer.run_id == run_id:
             revision, declaration = transfer.revision, self._declarations[pole]
         elif transfer and frame - session.boot_frame < _DECLARATION_TIMEOUT_FRAMES:
