@@ -4,7 +4,7 @@
 
 **Cause.** A map named poles, and nothing ever withdrew an entry while all poles worked.
 
-**Fix.** A pole's witness bits are cleared with each run of its agent and each revision of its declaration. `NoView.UNUSED` for a sensor that has had an image starts a revision. See [the design](coverage-basis.md).
+**Fix.** A pole's witness bits are cleared with each run of its agent and each revision of its declaration. `NoView.UNUSED` for a sensor that has reported a token starts a revision. Counting empty images too made replays send fragments, which the simulator's radio could not account for; now it can. See [the design](coverage-basis.md).
 
 **Tests.** `test_restart_without_a_sensor`, `test_sensor_that_is_taken_out_of_service` and `test_change_of_key_keeps` in `tests/sector/test_coverage_basis.py`.
 

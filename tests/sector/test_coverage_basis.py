@@ -28,6 +28,7 @@ from tests.support.pole.detectors import (
     list_nothing,
     list_pedestrians,
 )
+from tests.support.sector_cluster import list_overruns
 
 
 def list_western_cars(time_s):
@@ -84,6 +85,7 @@ def test_sensor_that_is_taken_out_of_service_leaves_unobserved_what_only_it_saw(
 
     cluster.filter_view = remove_west_camera
     assert list_unobserved_zones(run_results(cluster, 120)[-1]) == [WEST_LANE, KERB]
+    assert not list_overruns(cluster)
 
 
 def test_change_of_key_keeps_what_has_been_learned():

@@ -49,7 +49,7 @@ class EncoderFailure(NamedTuple):
 class _Sensor:
     source: Image | ViewState = ViewState.OUTDATED  # its newest image, or why it has none
     image: Image | None = None  # outlives a failure, after which it may be repeated
-    has_had_image: bool = False
+    has_reported: bool = False  # any token
     field_of_view_m: FieldOfView | None = None  # of its newest view
     failure_cause: str = ""  # of ViewState.ENCODER_ERROR
     clock: SensorClock = field(default_factory=SensorClock)
@@ -104,7 +104,7 @@ class ViewMonitor:
 
     Attributes:
         newest: Each sensor's newest image, or the reason why it has none.
-        removal_count: Of the sensors that had an image, and were then taken out of service.
+        removal_count: Of the sensors that had reported a token, and were then taken out of service.
     """
 
     def __init__(self, bundle: ModelBundle) -> None:
@@ -144,7 +144,7 @@ class ViewMonitor:
     def discard_image(self) -> None:
         """Forget the newest images, whose ages are unknown after a step of the clock."""
         self._sensors = {
-            name: _Sensor(has_had_image=item.has_had_image, field_of_view_m=item.field_of_view_m)
+            name: _Sensor(has_reported=item.has_reported, field_of_view_m=item.field_of_view_m)
             for name, item in self._sensors.items()
         }
         self.newest = PoleView((ViewState.OUTDATED,) * len(self._sensors), None)
@@ -179,7 +179,7 @@ class ViewMonitor:
             return self._split_output(EncoderFailure(cause))
         if names != list(self._sensors):
             removed = (item for name, item in self._sensors.items() if name not in names)
-            self.removal_count += sum(item.has_had_image for item in removed)
+            self.removal_count += sum(item.has_reported for item in removed)
             self._sensors = {name: self._sensors.get(name, _Sensor()) for name in names}
             self._sensors = self._sensors or {_UNNAMED: _Sensor(ViewState.BLIND)}
         return outputs
@@ -211,7 +211,7 @@ class ViewMonitor:
             sensor.image.is_repeated, sensor.source = True, sensor.image
         else:
             sensor.source = sensor.image = Image(encoded, rows, checksum, capture_ns, arrival_ns)
-            sensor.has_had_image = True
+            sensor.has_reported |= len(rows) > 0
             return True
         return False
 

@@ -17,6 +17,7 @@ from polefuse.simulation.recording.grants import GRANT, read_grants
 from polefuse.simulation.recording.uploads import NO_GRANT, open_uploads
 from polefuse.wire.body import parse_bodies
 from polefuse.wire.crypto import PoleKey
+from polefuse.wire.field_of_view import parse_fragment
 from polefuse.wire.hello import compute_hello_bytes, parse_hello
 from polefuse.wire.upload import NOT_AN_UPLOAD
 
@@ -117,6 +118,8 @@ class WireInspector:
         for index in np.flatnonzero(is_hello).tolist():
             if hello := parse_hello(datagrams[index]):
                 poles[index], frames[index] = hello.pole, hello.frame
+            elif fragment := parse_fragment(datagrams[index]):  # It takes the slot of a hello.
+                poles[index], frames[index] = fragment.pole, layout.get_frame(int(sent_ns[index]))
             else:
                 is_listed[index] = False
         indices = np.flatnonzero(is_listed)
