@@ -9,6 +9,7 @@ from polefuse.adapters.object_ids import PHASE_RING_COLUMN, PhaseColumn
 from polefuse.adapters.signal_log.files import SignalLog
 from polefuse.adapters.signal_log.queues import QueueMeter
 from polefuse.adapters.signal_log.records import Event, EventCode, QueueLength, RedLightEntry
+from polefuse.adapters.snmp import GET_RESPONSE, NO_SUCH_NAME, encode_message, parse_message
 from polefuse.results.schema import UnobservedArea
 from tests.support.adapters.virtual_signal import (
     START_S,
@@ -205,3 +206,39 @@ def test_long_tail_of_zeros_is_removed_and_a_carriage_return_is_quoted(tmp_path)
         ["2027-01-15T08:00:00.000Z", "7", name, "", "1.5", "1", "0"]
         for name in ("east", "west\r=1+1")
     ]
+
+
+def test_actuation_ends_when_the_fail_safe_call_begins():
+    def list_objects(time_s):
+        return None if 5 < time_s < 7.95 else [build_road_user("car", 3, x_m=25)] * (time_s > 2.95)
+
+    expected = [(82, 3), (81, 6), (84, 6), (82, 8.15), (83, 8.15)]
+    assert_events(run_signal(list_objects, 10), 10, expected)
+
+
+def test_terminations_are_logged_after_a_late_start_of_the_snmp_subagent():
+    def answer_datagram(data, unix_s):
+        if unix_s > START_S + 2:
+            return answer_normally(data, unix_s)
+        fields = {"pdu_type": GET_RESPONSE, "error": NO_SUCH_NAME, "error_index": 1}
+        return encode_message(parse_message(data)._replace(**fields))
+
+    signal = VirtualSignal(FEATURES, lambda _: [build_road_user("car", 3, x_m=25)])
+    answer_normally = signal.controller.answer_datagram
+    signal.controller.answer_datagram = answer_datagram
+    signal.start_adapter()
+    signal.run_until(12)
+    assert [code for code, _ in list_events(signal, 2)][:2] == [4, 7]
+
+
+def test_only_a_pulse_zone_counts_arrivals(tmp_path):
+    rules = [{"mode": "pulse"}, {"max_arrival_s": 8}, {}]
+    features = [
+        build_feature("detector", build_rectangle(0, -38, 7, -10), detector=number, **rule)
+        for number, rule in enumerate(rules, 1)
+    ]
+    log = SignalLog(tmp_path)
+    log.set_zones(0, None, build_map([*build_south_approach(phase=2), *features]).zones)
+    asyncio.run(log.flush_records())
+    (path,) = tmp_path.glob("detectors/*.csv")
+    assert path.read_text().split()[1:] == ["0,2,1,Advance", "0,2,2,Advance_Call", "0,2,3,Presence"]

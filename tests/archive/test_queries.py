@@ -247,3 +247,42 @@ def test_deleted_quarter_hour_of_a_merged_day_is_unobserved(archive, tmp_path, o
     values = {row["bin_start"][11:16]: (row["volume"], row["observed_share"]) for row in rows}
     assert values.pop("23:45") == ("", "0")
     assert all(share == "1" for _, share in values.values())
+
+
+@pytest.mark.parametrize("text", ["2024-10-04 7:00", "2024/10/04 07:00", " 2024/10/4 7:00:00 "])
+def test_time_may_have_slashes_and_lack_leading_zeros(text):
+    assert parse_time(text, UTC) == MIDNIGHT + 7 * 36000
+
+
+@pytest.mark.parametrize("text", ["1/2/2027", "10/04/24", "2024-10-04 7:5", "2024-10-04 7:00 PM"])
+def test_ambiguous_time_is_refused(text):
+    with pytest.raises(InputError, match=f"'{text}' is not a time"):
+        parse_time(text, UTC)
+
+
+def test_unobserved_pedestrians_are_unknown_beside_observed_vehicles(tmp_path):
+    scene, archive, period = Scene(), Archive(str(tmp_path)), range(MIDNIGHT, MIDNIGHT + 600)
+    scene.add_user(MIDNIGHT + 100, LEFT)
+    scene.rectangles |= {(frame, 0): [(-42, -42, 42, 42, 2)] for frame in period}
+    archive.write_period(scene.list_outcomes, period)
+    rows = archive.run_query("counts", "--bin=total", "--intersection=id:0")
+    assert [(row["class"], row["volume"], row["observed_share"]) for row in rows] == [
+        ("pedestrian", "", "0"),
+        ("car", "1", "1"),
+    ]
+    for option in ("--class=car", "--movement=left"):
+        assert len(archive.run_query("counts", "--bin=total", "--intersection=id:0", option)) == 1
+    rows = archive.run_query("conflicts", "--rank=rate", "--kind=pedestrian,cyclist")
+    assert [(row["conflicts"], row["observed_share"]) for row in rows] == [
+        ("0", "1.0"),
+        ("", "0.0"),
+    ]
+
+
+def test_conflicts_without_a_rate_rank_above_an_intersection_without_conflicts(tmp_path):
+    scene, archive, period = Scene(), Archive(str(tmp_path)), range(MIDNIGHT, MIDNIGHT + 600)
+    scene.add_step_out(MIDNIGHT + 100, intersection=1)
+    scene.rectangles |= {(frame, 1): [(11, 11, 42, 42, 3)] for frame in period}
+    archive.write_period(scene.list_outcomes, period)
+    rows = archive.run_query("conflicts", "--rank=rate", "--kind=pedestrian")
+    assert [(row["intersection"], row["conflicts"]) for row in rows] == [("1", "1"), ("0", "0")]

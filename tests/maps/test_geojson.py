@@ -224,3 +224,15 @@ def test_processes_validate_a_large_map_like_one(monkeypatch):
     assert read_map() == expected
     with pytest.raises(InputError, match=r"feature 71 \(.*has no area"):
         read_map(bad_ids=(70, 160))
+
+
+@pytest.mark.parametrize(
+    "prefix", ["EPSG:", "urn:ogc:def:crs:EPSG:6.6:", "http://www.opengis.net/def/crs/EPSG/0/"]
+)
+def test_crs_may_be_any_ogc_identifier_of_wgs_84(prefix):
+    def format_map(code):
+        return format_collection(build_features(), crs={"properties": {"name": f"{prefix}{code}"}})
+
+    assert read_features(format_map(4326)) == read_features(format_collection(build_features()))
+    with pytest.raises(InputError, match="not WGS 84"):
+        read_features(format_map(3857))

@@ -204,3 +204,20 @@ def test_approach_of_a_map_is_an_exit_without_traffic(tmp_path):
     scene.add_user(START, build_path(35))
     passages = list_passages(tmp_path, scene, map_content=content.encode())
     assert passages == [("west", "left", "car")]
+
+
+def test_only_road_users_who_pass_within_an_ignored_area_are_not_counted(tmp_path):
+    areas = (-70, 12, 70, 24), (-70, -8, -20, -4), (15, -8, 70, -4)
+    features = [build_feature("ignore", build_rectangle(*bounds)) for bounds in areas]
+    scene = Scene()
+    scene.add_user(START, [(0, -40, 17), (12, 40, 17)])
+    scene.add_user(START, [(0, -10, 15), (15, 10, 15)], "pedestrian")
+    scene.add_user(START, NORTH_CROSSING, "pedestrian", turn_deg=180)
+    # It leaves one parking lane, and stops in another.
+    waypoints = [(0, -30, -6), (2, -24, -6), (4, -14, -2), (7, 14, -2), (9, 20, -6), (25, 20, -6)]
+    scene.add_user(START, [*waypoints, (28, 40, -6)], "bus")
+    content = format_collection(features, polefuse_map_version=1).encode()
+    assert list_passages(tmp_path, scene, map_content=content) == [
+        ("south", "crosswalk", "pedestrian"),
+        ("west", "through", "bus"),
+    ]

@@ -133,7 +133,7 @@ def _rank_shard(
         ids, units, np.array([query.period.start, query.period.stop])
     )
     # A conflict with a pedestrian needs both kinds of road user to be observed.
-    frame_counts = frame_counts.min(1) if set(query.kinds) == {"pedestrian"} else frame_counts[:, 0]
+    frame_counts = frame_counts.min(1) if "pedestrian" in query.kinds else frame_counts[:, 0]
     return [
         IntersectionRank(
             key,
@@ -161,9 +161,9 @@ def rank_intersections(
     """Return the intersections, worst first. Those that were never observed come last."""
 
     def get_sort_key(item: IntersectionRank) -> list[float]:
-        values = [
-            -1 if value is None else value for value in (item.conflicts_per_hour, item.max_severity)
-        ]
+        # Conflicts without observed time have no rate, but rank above an absence of conflicts.
+        rate = (item.conflicts_per_hour or 0) if item.conflict_count else item.conflicts_per_hour
+        values = [-1 if value is None else value for value in (rate, item.max_severity)]
         return values if key is RankingKey.RATE else values[::-1]
 
     shards = catalog.map_shards(

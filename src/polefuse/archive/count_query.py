@@ -213,11 +213,14 @@ def _count_group(
     for (index, leg, movement, class_index), values in zip(series.tolist(), volumes, strict=True):
         if key := get_key(labels[0][leg], labels[1][movement], labels[2][class_index]):
             groups[index][key] = groups[index][key] + values if key in groups[index] else values
-    results = []
+    results, zeros = [], np.zeros(len(edges) - 1, np.int32)
+    crossing_key = get_key(ALL_VALUES, CROSSWALK_MOVEMENT, CLASS_NAMES[PEDESTRIAN])
     for intersection, sums, steps in zip(ids, groups, share_steps.astype(np.int16), strict=True):
-        if sums := sums or dict.fromkeys(
-            _list_default_keys(query), np.zeros(len(edges) - 1, np.int32)
-        ):
+        if sums := sums or dict.fromkeys(_list_default_keys(query), zeros):
+            # Without a row of their own, pedestrians would seem as well observed as vehicles.
+            has_crossings = any(key[1] == CROSSWALK_MOVEMENT for key in sums)
+            if crossing_key and not has_crossings and (steps[1] < steps[0]).any():
+                sums[crossing_key] = zeros
             sums = {key: sums[key] for key in sorted(sums, key=get_order)}
             steps = steps[[int(key[1] == CROSSWALK_MOVEMENT) for key in sums]]
             matrix = np.array(list(sums.values()), np.int32)

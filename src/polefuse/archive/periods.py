@@ -20,6 +20,8 @@ _EPOCH: Final = datetime(1970, 1, 1, tzinfo=UTC)
 _FRAME_PERIOD: Final = timedelta(milliseconds=FRAME_MS)
 _DAY_OFFSETS: Final = {"today": 0, "yesterday": -1}
 _YEARS: Final = range(1971, 2200)
+# The month, the day or the hour of a time, if it has one digit.
+_SHORT_FIELD_PATTERN: Final = re.compile(r"(?<=[-T ])[0-9](?![0-9])")
 _LOCAL_ZONE_PATH: Final = "/etc/localtime"
 
 
@@ -51,13 +53,17 @@ def convert_frame(frame: int, zone: tzinfo) -> datetime:
 
 
 def parse_time(text: str, zone: tzinfo) -> int:
-    """Return the frame of an ISO 8601 date or time, "today", "yesterday" or a frame number."""
-    if re.fullmatch("[0-9]{11}", text):
+    """Return the frame of an ISO 8601 date or time, "today", "yesterday" or a frame number.
+
+    As in a spreadsheet, a date may have slashes, and leading zeros are optional up to the hour.
+    """
+    if re.fullmatch("[0-9]{11}", text := text.strip()):
         return int(text)
+    iso_text = _SHORT_FIELD_PATTERN.sub(r"0\g<0>", text.replace("/", "-"))
     try:
         if text in _DAY_OFFSETS:
-            text = str(datetime.now(zone).date() + timedelta(_DAY_OFFSETS[text]))
-        time = datetime.fromisoformat(text)
+            iso_text = str(datetime.now(zone).date() + timedelta(_DAY_OFFSETS[text]))
+        time = datetime.fromisoformat(iso_text)
         if time.year not in _YEARS:
             raise ValueError
     except ValueError:
@@ -66,7 +72,7 @@ def parse_time(text: str, zone: tzinfo) -> int:
         ) from None
     if time.tzinfo is None:
         time, later = time.replace(tzinfo=zone), time.replace(tzinfo=zone, fold=1)
-        if time.utcoffset() != later.utcoffset() and not _is_date(text):
+        if time.utcoffset() != later.utcoffset() and not _is_date(iso_text):
             if time.timestamp() > later.timestamp():
                 raise InputError(f"{text} does not exist in {zone}, whose clocks skip it")
             raise InputError(

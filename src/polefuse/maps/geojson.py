@@ -30,7 +30,7 @@ _MAX_POINT_COUNT: Final = 1000  # per line or ring
 _MAX_PROPERTY_DEPTH: Final = 32
 _CHUNK_INTERSECTION_COUNT: Final = 50  # A typical intersection takes 7 ms to validate.
 _DEGREE_DECIMALS: Final = 8  # about 1 mm
-_WGS_84_PATTERN: Final = re.compile(r"CRS84|EPSG:+(4326|4979)\b")
+_WGS_84_PATTERN: Final = re.compile(r"CRS84|EPSG[:/]([\d.]*[:/])?(4326|4979)\b")
 # geojson.io adds its styles, and QGIS its row numbers.
 _EDITOR_KEY_PATTERN: Final = re.compile(r"(stroke|fill|marker)(-.*)?|f?id|layer|path")
 _USED_KEYS: Final = {

@@ -120,6 +120,17 @@ def _list_crosswalks(trajectories: Trajectories, maps: Maps) -> tuple[list[str],
     return names, np.array(lines, COUNTING_LINE)
 
 
+def _select_counted(rows: Rows, trajectories: Trajectories, maps: Maps, frames: range) -> Rows:
+    """Return those of the passages or crossings rows that lie in frames and in no ignored area."""
+    is_counted = (rows["frame"] >= frames.start) & (rows["frame"] < frames.stop)
+    intersections = trajectories.road_users["intersection"][rows["road_user"]]
+    for key in (key for key, plan in maps.items() if plan.ignored_areas):
+        samples = trajectories.samples[rows["sample"][intersections == key]]
+        is_counted[intersections == key] &= ~maps[key].is_ignored(samples["x_m"], samples["y_m"])
+    selected: Rows = rows[is_counted]
+    return selected
+
+
 def list_movements(
     trajectories: Trajectories, maps: Maps, history: Mapping[int, LegWeights], frames: range
 ) -> list[Movement]:
@@ -128,13 +139,12 @@ def list_movements(
     history has the weights of the passages before frames, by intersection ID.
     """
     names, lines = _list_crosswalks(trajectories, maps)
+    crossings = _select_counted(find_crossings(trajectories, lines), trajectories, maps, frames)
     movements = [
         Movement(frame, user, names[line], "crosswalk")
-        for user, frame, line in find_crossings(trajectories, lines).tolist()
-        if frame in frames
+        for user, frame, _, line in crossings.tolist()
     ]
-    passages = find_vehicle_passages(trajectories)
-    passages = passages[(passages["frame"] >= frames.start) & (passages["frame"] < frames.stop)]
+    passages = _select_counted(find_vehicle_passages(trajectories), trajectories, maps, frames)
     intersections = trajectories.road_users["intersection"][passages["road_user"]]
     for key in np.unique(intersections).tolist():
         plan = maps.get(key, NO_MAP)

@@ -13,12 +13,13 @@ from polefuse.jit import internal_kernel, kernel
 from polefuse.results.row_types import Rows
 from polefuse.studies.trajectories import Trajectories
 
-# The directions are those of travel, and x_m and y_m give the point of entry.
+# The directions are those of travel, and x_m and y_m give the point of entry. sample is the index
+# in Trajectories.samples of the closest approach to the centre, or of the step across a line.
 VEHICLE_PASSAGE: Final = np.dtype(
-    [("road_user", "i8"), ("frame", "i8")]
+    [("road_user", "i8"), ("frame", "i8"), ("sample", "i8")]
     + [(name, "f8") for name in ("entry_rad", "exit_rad", "x_m", "y_m")]
 )
-CROSSING: Final = np.dtype([("road_user", "i8"), ("frame", "i8"), ("line", "i8")])
+CROSSING: Final = np.dtype([(name, "i8") for name in ("road_user", "frame", "sample", "line")])
 # The middle of a crosswalk: a segment through (x_m, y_m), in the direction of the road.
 COUNTING_LINE: Final = np.dtype(
     [("intersection", "i8")]
@@ -130,6 +131,7 @@ def find_vehicle_passages(trajectories: Trajectories) -> Rows:
         samples = trajectories.samples[user["start"] : user["start"] + user["frame_count"]]
         closest = _find_closest_sample(samples, max(entry, last - MAX_COMPLETION_FRAMES), last)
         passage["road_user"], passage["frame"] = user_index, user["first_frame"] + closest
+        passage["sample"] = user["start"] + _find_closest_sample(samples, entry, last)
         passage["entry_rad"] = _estimate_direction(samples, entry, 1)
         passage["exit_rad"] = _estimate_direction(samples, last, -1)
         passage["x_m"], passage["y_m"] = samples[entry]["x_m"], samples[entry]["y_m"]
@@ -177,11 +179,12 @@ def find_crossings(trajectories: Trajectories, lines: Rows) -> Rows:
                 if abs(previous_m := across_m) > _CROSSING_DISTANCE_M:
                     if side * across_m < 0 and is_on_line:
                         frame = user["first_frame"] + max(crossing, index - MAX_COMPLETION_FRAMES)
-                        found.append((user_index, frame, line_index))
+                        found.append((user_index, frame, user["start"] + crossing, line_index))
                     side = across_m
     crossings = np.empty(len(found), CROSSING)
     for index, item in enumerate(found):
-        crossings[index]["road_user"], crossings[index]["frame"], crossings[index]["line"] = item
+        row = crossings[index]
+        row["road_user"], row["frame"], row["sample"], row["line"] = item
     return crossings
 
 

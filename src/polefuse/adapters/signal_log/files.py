@@ -51,8 +51,9 @@ def _format_rows(rows: Iterable[Sequence[object]]) -> bytes:
 def _name_function(zone: DetectorZone) -> str:
     """Return the role by which the atspm package selects detectors."""
     rule = zone.properties
-    is_presence = rule.mode == "presence" and not rule.needs_stop_line
-    return rule.function or ("Presence" if is_presence else "Advance")
+    # atspm counts each actuation of an Advance detector as one vehicle, so only pulses qualify.
+    presence_function = "Advance_Call" if rule.needs_stop_line else "Presence"
+    return rule.function or ("Advance" if rule.mode == "pulse" else presence_function)
 
 
 def _find_last_row_end(descriptor: int, size: int) -> int:

@@ -86,8 +86,7 @@ class PhasePoller:
         self._first_phase = PHASES_PER_GROUP * (group - 1) + 1
         self._columns = {column.get_object_id(group): column for column in PhaseColumn}
         self._required_ids = {column.get_object_id(group) for column in _REQUIRED_COLUMNS}
-        self._rings: dict[int, int] | None = None  # by phase; the first poll reads them
-        self._set_objects([(*PHASE_RING_COLUMN, phase) for phase in self._list_phases(0xFF)])
+        self._start_discovery()
         self._poll: Exchange | None = None  # the newest
         self._bits: Bits = {}
         self._sent_s = self._received_s = -math.inf  # of the poll that gave _bits
@@ -115,6 +114,11 @@ class PhasePoller:
 
     def _set_objects(self, objects: list[ObjectId]) -> None:
         self._objects, self._bindings = objects, encode_bindings(dict.fromkeys(objects))
+
+    def _start_discovery(self) -> None:
+        """Make the next polls read the rings, and find out which optional objects exist."""
+        self._rings: dict[int, int] | None = None  # by phase
+        self._set_objects([(*PHASE_RING_COLUMN, phase) for phase in self._list_phases(0xFF)])
 
     def _set_rings(self, rings: dict[int, int]) -> None:
         self._rings, self._poll = rings, None
@@ -150,11 +154,14 @@ class PhasePoller:
             self._set_rings({key[-1]: ring for key, ring in numbers.items() if 0 <= ring < 128})
         else:
             error = response.error or ("a value that is no integer" if absent else "")
+            was_refused = bool(self.refusal)
             self.refusal = error and f"{error} for the status of phase {self._first_phase}"
             if is_heartbeat:
                 self._lease.add_answer(poll.sent_s, self.refusal, now_s)
             if not error:
                 self._add_sample(numbers, poll.sent_s, now_s, offset_s)
+                if was_refused:  # The optional objects may have been absent for the same reason.
+                    self._start_discovery()
 
     def _add_sample(
         self, values: dict[ObjectId, int], sent_s: float, received_s: float, offset_s: float

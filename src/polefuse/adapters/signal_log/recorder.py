@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 from typing import Final
 
-from polefuse.adapters.detectors import DetectorBank
+from polefuse.adapters.detectors import DetectorBank, GroupBits
 from polefuse.adapters.signal_log.detector_events import ACTUATION_CODES, FAULT_CODES, EdgeDetector
 from polefuse.adapters.signal_log.phases import RedIntervals
 from polefuse.adapters.signal_log.queues import QueueMeter
@@ -27,6 +27,8 @@ class SignalRecorder:
         self.is_paused, self.reds = False, RedIntervals()
         self._bank, self._report_record, self._start_s = bank, report_record, now_s
         self._actuations, self._faults = EdgeDetector(ACTUATION_CODES), EdgeDetector(FAULT_CODES)
+        self._fault_bits: GroupBits = {}
+        self._stale_bits: GroupBits = {}  # occupied ever since their fail-safe call began
         self.set_map(IntersectionMap(), QueueMeter(IntersectionMap(), 0))
 
     def set_map(self, geometry: IntersectionMap, queues: QueueMeter) -> None:
@@ -35,8 +37,7 @@ class SignalRecorder:
 
     def add_result(self, result: Result) -> None:
         """Record what follows from result, which the bank has already received."""
-        bits, time_s = self._bank.get_occupied_bits(), result.capture_time_ms / 1000
-        self.add_records(self._actuations.list_events(bits, time_s))
+        self._record_actuations(result.capture_time_ms / 1000)
         if not self.is_paused:
             self.add_records(self._red_lights.add_result(result))
             # The offset spreads the work of many controllers over the frames.
@@ -45,8 +46,23 @@ class SignalRecorder:
 
     def record_faults(self, now_s: float, unix_s: float) -> None:
         """Record the detectors that have begun or ceased to call for lack of results."""
-        if now_s - self._start_s > _MAX_STARTUP_S:
-            self.add_records(self._faults.list_events(self._bank.get_fail_safe_bits(now_s), unix_s))
+        if now_s - self._start_s <= _MAX_STARTUP_S:
+            return
+        previous, self._fault_bits = self._fault_bits, self._bank.get_fail_safe_bits(now_s)
+        if self._fault_bits != previous:
+            self._stale_bits = {
+                key: bits & (self._stale_bits.get(key, 0) | ~previous.get(key, 0))
+                for key, bits in self._fault_bits.items()
+            }
+            self._record_actuations(unix_s)
+            self.add_records(self._faults.list_events(self._fault_bits, unix_s))
+
+    def _record_actuations(self, time_s: float) -> None:
+        """A fault ends an actuation, because the atspm package ignores faults."""
+        occupied = self._bank.get_occupied_bits()
+        stale = {key: bits & self._stale_bits.get(key, 0) for key, bits in occupied.items()}
+        self._stale_bits, actuated = stale, {key: occupied[key] & ~stale[key] for key in stale}
+        self.add_records(self._actuations.list_events(actuated, time_s))
 
     def add_records(self, records: Iterable[Record]) -> None:
         """Report records, unless is_paused."""
