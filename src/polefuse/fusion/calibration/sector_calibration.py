@@ -1,7 +1,9 @@
 """The calibration of one sector's poles, as fusion and the server use it."""
 
+import functools
 import math
 import mmap
+import weakref
 from collections.abc import Mapping
 from typing import Any, Final
 
@@ -108,7 +110,9 @@ class SectorCalibration:
         self._codec = SnapshotCodec(self._state, layout, members)
         self._faults, self._fault_revision = b"", 0
         self._pose_errors, self._pose_revision = np.zeros(0), -1
-        self.monitor = ProposalMonitor(self._state, self._reference, self._apply_groups)
+        # A cycle would keep a replaced Workspace until the next full garbage collection.
+        apply_groups = functools.partial(SectorCalibration._apply_groups, weakref.proxy(self))
+        self.monitor = ProposalMonitor(self._state, self._reference, apply_groups)
         self._apply_groups(list(range(len(groups))))
 
     def list_working_arrays(self) -> list[RecordArray]:

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
@@ -41,6 +42,7 @@ _SAVE_TIMEOUT_S: Final = 120.0
 _CANCELLATION_POLL_INTERVAL_S: Final = 0.05
 _LOWEST_PRIORITY: Final = 19
 _CACHED_SECTOR_COUNT: Final = 16
+_SLICE_BYTES: Final = 256 << 10
 
 
 def _run_request(request: MapRequest, cancellation: threading.Event) -> MapReply:
@@ -86,6 +88,7 @@ class MapEndpoints:
         self._synchronizer, self._throttle = synchronizer, throttle
         self._get_configuration = get_configuration
         self._arrays: dict[str, dict[int, bytes]] = {}  # by hash, oldest first
+        self._load_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()  # by hash
         self._saver = ThreadPoolExecutor(1)
 
     async def get_intersection_map(self, request: web.Request) -> web.Response:
@@ -99,12 +102,7 @@ class MapEndpoints:
         centre = next(item for item in sectors[0].intersections if item.id == key)
         array = NO_FEATURES
         if map_hash := dict(site.map_hashes).get(route.shard_id):
-            if (arrays := self._arrays.pop(map_hash, None)) is None:
-                arrays = await self._load_arrays(route.shard_id, map_hash)
-            self._arrays[map_hash] = arrays
-            if len(self._arrays) > _CACHED_SECTOR_COUNT:
-                del self._arrays[next(iter(self._arrays))]
-            array = arrays.get(key, NO_FEATURES)
+            array = (await self._load_arrays(route.shard_id, map_hash)).get(key, NO_FEATURES)
         context = MapContext(
             key,
             centre.name,
@@ -143,14 +141,14 @@ class MapEndpoints:
                 if request.transport:  # Without its last chunk, the response reads as an error.
                     request.transport.abort()
                 return response
-            if parts := [
-                array[1:-1]
-                for key, array in arrays.items()
-                if key in routes and not routes[key].is_removed and (key in scope or not scope)
-            ]:
-                await response.prepare(request)
-                await response.write(prefix + documents.FEATURE_SEPARATOR.join(parts))
-                prefix = documents.FEATURE_SEPARATOR
+            for key, array in arrays.items():
+                if key in routes and not routes[key].is_removed and (key in scope or not scope):
+                    await response.prepare(request)
+                    await response.write(prefix)
+                    prefix, features = documents.FEATURE_SEPARATOR, memoryview(array)[1:-1]
+                    for start in range(0, len(features), _SLICE_BYTES):
+                        await self._throttle.acquire_slice()
+                        await response.write(features[start : start + _SLICE_BYTES])
         suffix = (b"" if response.prepared else prefix) + documents.COLLECTION_SUFFIX
         await response.prepare(request)
         await response.write(suffix)
@@ -221,7 +219,14 @@ class MapEndpoints:
         return int(text), route
 
     async def _load_arrays(self, sector: int, map_hash: str) -> dict[int, bytes]:
-        if (content := await self._synchronizer.load_content(map_hash)) is None:
-            message = f"no reachable node has the map of sector {sector}"
-            raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
-        return decode_sector_map(content)
+        """Return the features by intersection ID. Concurrent requests share one copy."""
+        async with self._load_locks.setdefault(map_hash, asyncio.Lock()):
+            if (arrays := self._arrays.pop(map_hash, None)) is None:
+                if (content := await self._synchronizer.load_content(map_hash)) is None:
+                    message = f"no reachable node has the map of sector {sector}"
+                    raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
+                arrays = decode_sector_map(content)
+            self._arrays[map_hash] = arrays
+        if len(self._arrays) > _CACHED_SECTOR_COUNT:
+            del self._arrays[next(iter(self._arrays))]
+        return arrays
