@@ -164,3 +164,22 @@ def test_proposal_is_a_valid_map(cluster, tmp_path):
     cluster.run_command("map", "propose", "0", "--output", path := tmp_path / "map.geojson")
     assert json.loads(path.read_text())["type"] == "FeatureCollection"
     cluster.run_command("map", "check", path, "--intersection", "0")
+
+
+def test_undo_restores_a_property_and_only_a_saved_draft_is_called_saved(page, cluster):
+    open_editor(page, cluster)
+    draw_feature(page, "detector", [(-35, 0), (0, -35), (35, 0), (0, 35)])
+    page.locator("[name=classes]").fill("Car, Truck")
+    expect(page.locator(".is-occupied")).to_have_count(1)
+    save_map(page, cluster, "Saved as revision")
+    page.locator("[name=detector]").fill("7")
+    expect(page.locator("#save-state")).to_have_text("The latest changes are not saved.")
+    page.locator("#undo").click()
+    expect(page.locator("[name=detector]")).to_have_value("1")
+
+
+def test_unknown_intersection_in_the_address_is_reported(page, cluster):
+    open_editor(page, cluster)
+    page.evaluate("location.hash = 'intersection=77'")
+    page.reload()
+    expect(page.locator("#save-state")).to_contain_text("Intersection 77 is unknown")

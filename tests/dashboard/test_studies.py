@@ -199,3 +199,16 @@ def test_up_links_to_its_studies_and_archives_its_last_seconds(page, tmp_path):
     observed_s = sum(itertools.compress(durations_s, (row["observes_vehicles"] for row in rows)))
     [rank] = Archive(f"{tmp_path}/archive").run_query("conflicts", "--rank=rate")
     assert 0 < float(rank["observed_share"]) == pytest.approx(observed_s / sum(durations_s), 1e-3)
+
+
+def test_page_states_the_end_of_an_archive_that_has_stopped(page, server):
+    page.goto(f"{server[0]}/#token={TOKEN}")
+    notice = re.compile(r"The archive ends at Oct 3, 17:03:00\.0 PDT")
+    expect(page.locator("#banner")).to_have_text(notice)
+    page.locator("#ranking > button").last.click()
+    expect(page.locator("#intersection-name")).to_have_text(NAMES[1])
+    expect(page.locator("#banner")).to_have_text(notice)
+    page.fill("#to", "2024-10-03T17:02")
+    page.click("#period button")
+    expect(page.locator("#ranking > button")).to_have_count(2)
+    expect(page.locator("#banner")).to_be_hidden()

@@ -34,7 +34,8 @@ function showMessage(text, state) {
 
 function createPropertyField(feature, key) {
   const input = Object.assign(createElement("input"), { name: key, value: feature.properties[key] ?? "" });
-  input.addEventListener("focus", () => input.addEventListener("input", () => draft.recordState(), { once: true }));
+  // A capturing listener runs before the one that changes the feature.
+  input.addEventListener("focus", () => input.addEventListener("input", () => draft.recordState(), { once: true, capture: true }));
   input.addEventListener("input", () => {
     if (input.value.trim()) feature.properties[key] = input.value.trim();
     else delete feature.properties[key];
@@ -62,6 +63,7 @@ function renderEditor() {
   getElement("delete-feature").hidden = !feature;
   getElement("undo").disabled = !draft.canUndo;
   getElement("save-map").disabled = isSaving || !draft.isModified;
+  if (draft.isModified && getElement("save-state").dataset.state === "ok") showMessage("The latest changes are not saved.", "");
   setText("hint", drawing.kind ? DRAWING_HINT : EDITING_HINT);
 }
 
@@ -158,3 +160,6 @@ document.addEventListener("visibilitychange", followResults);
 getElement("editor").hidden = false;
 const requestedId = readFragment().intersection;
 await openIntersection(site.intersections.has(requestedId) ? requestedId : site.intersections.keys().next().value);
+if (draft && requestedId !== null && !site.intersections.has(requestedId)) {
+  showMessage(`Intersection ${requestedId} is unknown, so this is intersection ${draft.context.intersection}.`, "hazard");
+}

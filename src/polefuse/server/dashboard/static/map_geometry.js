@@ -52,7 +52,7 @@ function overlapsObject(rings, object) {
 }
 
 function isSelected(properties, object) {
-  const classes = String(properties.classes ?? DEFAULT_CLASSES[properties.kind]).split(/[\s,;]+/);
+  const classes = String(properties.classes ?? DEFAULT_CLASSES[properties.kind]).toLowerCase().split(/[\s,;]+/);
   const speedMS = Math.hypot(object.vx_m_s, object.vy_m_s);
   const errorDeg = wrapDegrees(Math.atan2(object.vx_m_s, object.vy_m_s) / RADIANS_PER_DEGREE - properties.heading_deg);
   // A comparison with an absent property is false.

@@ -17,6 +17,7 @@ const LISTED_CONFLICT_COUNT = 200;
 const RETRY_INTERVAL_MS = 5000;
 const MINUTE_MS = 60_000;
 const DAY_MS = 1440 * MINUTE_MS;
+const MAX_ARCHIVE_LAG_MS = 5 * MINUTE_MS;
 const DEFAULT_PERIOD_MS = 7 * DAY_MS;
 // The longest period in days, the bin, and its label.
 const BIN_SIZES = [[2, "15min", "15 minutes"], [14, "hour", "hour"], [Infinity, "day", "day"]];
@@ -34,6 +35,8 @@ const chart = new VolumeChart();
 // What the panels show. selection is the period and the kind, as parameters of a query.
 let [selection, rankingKey, ranks, conflicts] = [null, null, [], []];
 let [selectedId, selectedConflictId] = [readFragment().intersection, null];
+// It states the end of a period that the user has left open, if that is not the present.
+let periodNotice = "";
 let [loading, clipLoading] = [new AbortController(), new AbortController()];
 
 function showBanner(text, state = "abstain") {
@@ -138,7 +141,7 @@ async function selectIntersection(id) {
 }
 
 function handleIntersectionClick(id) {
-  showBanner("");
+  showBanner(periodNotice, "degraded");
   revealPanel("intersection");
   reportErrors(() => selectIntersection(id));
 }
@@ -146,7 +149,7 @@ function handleIntersectionClick(id) {
 async function showPeriod() {
   const signal = restartLoading();
   const readFrame = (id) => getElement(id).value && Math.floor(new Date(getElement(id).value) / FRAME_PERIOD_MS);
-  [selection, ranks] = [null, []];
+  [selection, ranks, periodNotice] = [null, [], ""];
   renderRanking();
   clearIntersection("", "");
   showBanner("Reading the archive…", "saved");
@@ -154,6 +157,10 @@ async function showPeriod() {
   if (!parameters.from || !parameters.to) {
     const extent = await client.fetchJson("/v1/extent", {}, signal);
     parameters.from ||= extent.first_frame;
+    const stopMs = extent.stop_frame * FRAME_PERIOD_MS;
+    if (!parameters.to && Date.now() - stopMs > MAX_ARCHIVE_LAG_MS) {
+      periodNotice = `The archive ends at ${formatTimestamp(new Date(stopMs))}. Nothing later is counted.`;
+    }
     // A later start gets the server's explanation of what the archive covers.
     if (parameters.from < extent.stop_frame) parameters.to ||= extent.stop_frame;
   }
@@ -172,7 +179,7 @@ async function showPeriod() {
     const value = key === "rate" ? row.conflicts_per_hour : row.max_severity;
     return { ...row, ...item, xM, yM, value: value && Number(value), isObserved: row.conflicts !== null };
   });
-  showBanner("");
+  showBanner(periodNotice, "degraded");
   await selectIntersection(selectedId);
 }
 

@@ -1,0 +1,11 @@
+# The studies page hid a stopped archiver, and the editor misstated its draft
+
+Tester models found these in Chromium. The tests are in `tests/dashboard/test_studies.py` and `test_map_editor.py`. None of the fixes has a cost.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `archive/page-hides-stopped-archiver`: "100% observed" hours after the archiver had stopped | An empty To means the archive's end, which the page never showed. | A banner states that end if it is over 5 minutes ago. | `archive_that_has_stopped` |
+| "Saved as revision" stayed after a later edit | Only a save or a reload changed the message. | An edit replaces it. | `only_a_saved_draft` |
+| Undo kept a changed property | The state was recorded after the change. | Its listener captures, so it runs first. | The same |
+| A zone for "Car, Truck" never lit | The server folds the case of classes, and the preview did not. | Both do. | The same |
+| `#intersection=77` opened intersection 0 silently | It was the fallback for an absent ID. | A message says so. | `unknown_intersection_in_the_address` |
