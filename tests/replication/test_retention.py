@@ -1,13 +1,17 @@
 """Results are kept for at least the retention period, and expire soon afterwards."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.interface import ReadStatus
 from polefuse.simulation.schedules.checkers import check_agreement, index_first_deliveries
+from polefuse.simulation.schedules.node import NodeProcess
 from polefuse.simulation.schedules.schedule import FaultKind
 from polefuse.simulation.schedules.trace import get_frame
+from polefuse.storage.limits import SEGMENT_FRAMES
 from tests.support.replication.acceptor import CONFIGURATION, FRAME, ScriptedGroup
 from tests.support.replication.clock_steps import (
     ALL_NODES,
@@ -19,6 +23,7 @@ from tests.support.replication.clock_steps import (
 )
 from tests.support.replication.recovery import (
     DAY_S,
+    assert_on_time,
     build_cluster,
     get_status_at,
     read_frame,
@@ -185,3 +190,31 @@ def test_restart_with_corrected_clocks_expires_no_result():
     assert read_frame(cluster, 0, frame).status is ReadStatus.FOUND
     cluster.environment.run_until(50 * SECOND_NS)
     assert read_frame(cluster, 0, frame).status is ReadStatus.FOUND
+
+
+def test_slow_deletion_of_many_segments_delays_no_result(monkeypatch):
+    """The deletions take 80 s, and the history writes share their lane."""
+
+    def execute_batch(process, queue, request_count):
+        file_count = len(process._disk.list_files("history-0000"))
+        completions = process._storage.execute_requests(queue[:request_count])
+        file_count -= len(process._disk.list_files("history-0000"))
+        end_ns = cluster.environment.now_ns + max(file_count, 0) * SECOND_NS // 2
+        cluster.environment.call_at(end_ns, complete_batch, process, queue, completions)
+
+    def complete_batch(process, queue, completions):
+        for completion in completions:
+            process.deliver_input(process.replica.complete_storage, completion)
+        del queue[: len(completions)]
+        if queue:
+            process._schedule_batch(queue)
+
+    monkeypatch.setattr(NodeProcess, "_execute_batch", execute_batch)
+    cluster = build_cluster(retention_frames=50)
+    cluster.environment.run_until(2 * SECOND_NS)
+    names = [f"history-{index * SEGMENT_FRAMES:014d}.data" for index in range(160)]
+    for disk, name in itertools.product(cluster.disks, names):
+        disk.append(name, b"")
+    cluster.environment.run_until(100 * SECOND_NS)
+    assert_on_time(cluster.environment.trace, 2, 99)
+    assert not any(cluster.disks[node].has_file(name) for node in ALL_NODES for name in names)

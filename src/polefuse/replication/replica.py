@@ -22,6 +22,7 @@ from polefuse.replication.membership.epochs import get_stored_outage
 from polefuse.replication.queries import ReplicaQueries
 from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.requests import (
+    DeleteHistory,
     FetchSegment,
     InstallSegment,
     LoadVotes,
@@ -134,6 +135,8 @@ class Replica(ReplicaQueries):
             self._scrubber.complete_batch(request, completion)
         elif isinstance(request, FetchSegment | InstallSegment):
             self._segments.complete_request(request, completion)
+        elif isinstance(request, DeleteHistory):
+            self._retention.complete_deletion(request, completion.is_partial)
         elif isinstance(request, LoadVotes):
             self._load_state(completion)
         self._finish_input()

@@ -135,7 +135,8 @@ class Storage:
                 case ReadHistory():
                     return self._read_history(request)
                 case DeleteHistory(expiry_frame):
-                    self._history_files.delete_segments(expiry_frame)
+                    is_partial = self._history_files.delete_segment_batch(expiry_frame)
+                    return StorageCompletion(request, is_partial=is_partial)
                 case ScrubHistory(start, stop):
                     intact_stop, _ = self._history_files.verify_frames(start, stop)
                     return StorageCompletion(request, intact_stop=intact_stop)

@@ -40,6 +40,8 @@ _READ_WINDOW_FRAMES: Final = 64
 # Bounds on what a corrupt index row can make a reader request.
 _MAX_RECORD_BYTES: Final = 2**24
 _MAX_OFFSET: Final = 2**40
+# History writes wait for a batch of deletions, and one file can take 55 ms on a busy disk.
+_MAX_DELETED_FILE_COUNT: Final = 8
 
 
 class HistoryFiles:
@@ -48,6 +50,7 @@ class HistoryFiles:
     def __init__(self, directory: ReplicaDirectory) -> None:
         self._directory = directory
         self._open_segment = _OUTAGE_SEGMENT
+        self._expired_names: list[str] = []  # that delete_segment_batch has yet to delete
 
     def write_entries(self, entries: list[HistoryEntry], skip_existing: bool = False) -> None:
         """Store entries durably. skip_existing keeps a lost manifest from doubling the files."""
@@ -144,10 +147,24 @@ class HistoryFiles:
 
     def delete_segments(self, expiry_frame: int) -> None:
         """Delete the segments that lie entirely below expiry_frame."""
+        for name in self._list_expired_files(expiry_frame):
+            self._directory.delete(name)
+
+    def delete_segment_batch(self, expiry_frame: int) -> bool:
+        """Do a bounded part of delete_segments, and return whether another call must follow."""
+        # A listing visits every file, so the following batches reuse it. A last one confirms it.
+        is_continued = bool(self._expired_names)
+        names, self._expired_names = self._expired_names, []  # An error discards the listing.
+        names = names or self._list_expired_files(expiry_frame)
+        for name in names[:_MAX_DELETED_FILE_COUNT]:
+            self._directory.delete(name)
+        self._expired_names = names[_MAX_DELETED_FILE_COUNT:]
+        return is_continued or bool(self._expired_names)
+
+    def _list_expired_files(self, expiry_frame: int) -> list[str]:
         first_retained_segment = _get_segment(expiry_frame)
-        for name in self._directory.list_files(_SEGMENT_PREFIX):
-            if name < first_retained_segment:
-                self._directory.delete(name)
+        names = self._directory.list_files(_SEGMENT_PREFIX)
+        return sorted(name for name in names if name < first_retained_segment)
 
     def _find_loss_stop(self, start: int, stop: int) -> int:
         """Return the first frame of [start, stop) for which a record has an outcome, or stop."""

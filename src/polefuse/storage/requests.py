@@ -142,7 +142,11 @@ LogRecord = (
 
 
 class Lane(IntEnum):
-    """Requests of one lane execute and complete in order. Lanes may run concurrently."""
+    """Requests of one lane execute and complete in order. Lanes may run concurrently.
+
+    A replica stops voting if HISTORY falls behind, so none of its requests may exceed the work
+    for a few segments, and each role has at most one in flight.
+    """
 
     VOTES = 0
     HISTORY = 1
@@ -175,7 +179,7 @@ class WriteHistory(msgspec.Struct, frozen=True):
 
 
 class DeleteHistory(msgspec.Struct, frozen=True):
-    """Delete the history segments that lie entirely below expiry_frame."""
+    """Delete a few of the history segments that lie entirely below expiry_frame."""
 
     lane: ClassVar[Lane] = Lane.HISTORY
     is_deferrable: ClassVar[bool] = True
@@ -258,3 +262,4 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     # Of a LoadVotes: the confirmations in the HostRecord.
     host_confirmations: list[tuple[int, int]] = msgspec.field(default_factory=list)
     is_present: bool = False  # of a FetchSegment: the local segment already holds the frames
+    is_partial: bool = False  # of a DeleteHistory: expired segments may remain

@@ -25,6 +25,7 @@ class Retention:
         self._outbox = outbox
         self._learner = learner
         self._deleted_segment = 0
+        self._deletion: DeleteHistory | None = None  # in flight
 
     def record_clock_step(self, step_ns: int) -> None:
         """Exempt from the retention period the frames that the forward step_ns has skipped."""
@@ -50,9 +51,18 @@ class Retention:
         durable_frame = self._learner.durable_manifest.expiry_frame
         if durable_frame > (frame := self._learner.expiry_frame):
             fail_invariant(f"the expiry fell from {durable_frame} to {frame}")
-        if durable_frame // SEGMENT_FRAMES > self._deleted_segment:
+        if self._deletion is None and durable_frame // SEGMENT_FRAMES > self._deleted_segment:
             self._deleted_segment = durable_frame // SEGMENT_FRAMES
-            self._outbox.effects.storage_requests.append(DeleteHistory(durable_frame))
+            self._deletion = DeleteHistory(durable_frame)
+            self._outbox.effects.storage_requests.append(self._deletion)
+
+    def complete_deletion(self, request: DeleteHistory, is_partial: bool) -> None:
+        """Continue a partial deletion, behind the history writes that were requested meanwhile."""
+        if request is self._deletion:
+            self._deletion = None
+        if is_partial:
+            self._deleted_segment = 0
+            self.delete_expired_history()
 
     def _find_retention_frames(self) -> int | None:
         """Return the retention period; None before the first served frame."""
