@@ -1,5 +1,7 @@
 """Steps of several wall clocks at once, while the nodes run and across a restart."""
 
+import itertools
+
 import pytest
 
 from polefuse.constants import SECOND_NS
@@ -63,6 +65,23 @@ def test_each_of_two_small_steps_is_followed():
     status = get_status_at(cluster, 60, 0)
     assert status.is_ready
     assert abs(status.clock_offset_ns) < SECOND_NS // 100
+
+
+@pytest.mark.parametrize("steps_s", [(4, 8, 12, 0), (-4, -8, -12, 0), (4.5, -4.5)])
+def test_large_step_is_refused_also_if_it_undoes_small_ones(steps_s):
+    starts_s = range(3, 3 + 24 * len(steps_s), 24)
+    faults = [
+        fault
+        for start_s, step_s in zip(starts_s, steps_s, strict=True)
+        for fault in build_steps(start_s, 24, step_s)
+    ]
+    cluster = build_cluster(*faults, is_single_fault=False)
+    reason = get_status_at(cluster, starts_s[-1] + 23.5, 0).unready_reason
+    assert f"most clocks are {steps_s[-1] - steps_s[-2]:+.1f} s" in (reason or "")
+    times_ns = [item.time_ns for item in cluster.environment.trace.deliveries]
+    times_ns = [item for item in times_ns if item > (starts_s[-1] - 1) * SECOND_NS]
+    times_ns.append(cluster.environment.now_ns)
+    assert max(later - earlier for earlier, later in itertools.pairwise(times_ns)) < SECOND_NS / 4
 
 
 def test_restart_with_clocks_beyond_the_retention_period_expires_nothing():

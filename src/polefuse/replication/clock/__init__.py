@@ -16,8 +16,8 @@ a group serves frames at a time on which two wall clocks agree, it is anchored t
 The wall clocks | The group
 - Step by up to 5 s: Follows after 20 s, and returns at once if the step is undone. Results stop for
   as long as its clock moves back.
-- Step further: Keeps its time and keeps serving. If the new time is right, stop all nodes and start
-  them again.
+- Step further, also to undo several small steps: Keeps its time and keeps serving. If the new time
+  is right, stop all nodes and start them again.
 - Are behind the history when all nodes start: Serves nothing until they are corrected or have
   passed the newest saved frame.
 - Are ahead when all nodes start: Cannot tell this from an outage, and serves at the wrong time. It

@@ -47,10 +47,12 @@ class _AnchoredClock:
             self._wall_offset_ns, self._step_time_ns = wall_offset_ns, now.monotonic_ns
         distance_ns = abs(wall_offset_ns - self._anchor_ns)
         has_lasted = now.monotonic_ns >= self._step_time_ns + _STEP_DELAY_NS
-        step_ns = min(distance_ns, abs(wall_offset_ns - self.offset_ns))
+        step_ns = abs(wall_offset_ns - self.offset_ns)
         if distance_ns <= _TOLERANCE_NS or (has_lasted and step_ns <= MAX_STEP_NS):
+            if distance_ns > MAX_STEP_NS:  # A return to the anchor must not be a larger step.
+                self._anchor_ns = self.offset_ns
             self.offset_ns = wall_offset_ns
-        elif distance_ns > MAX_STEP_NS and abs(wall_offset_ns - group_offset_ns) <= _TOLERANCE_NS:
+        elif step_ns > MAX_STEP_NS and abs(wall_offset_ns - group_offset_ns) <= _TOLERANCE_NS:
             # The monotonic clock has stood still, as in a suspended machine.
             self.offset_ns = self._anchor_ns = wall_offset_ns
 
