@@ -1,5 +1,7 @@
 import pytest
+from msgspec.structs import replace
 
+from polefuse.config.site import merge_sectors
 from polefuse.constants import MILLISECOND_NS
 from tests.support.sector_cluster import RADIO_DELAY_NS, list_fused_poles, start_cluster
 
@@ -69,3 +71,57 @@ def test_owner_is_the_only_receiver_if_both_peers_lose_their_poles():
     cluster.filter_uplink = lambda item: RADIO_DELAY_NS if item.node == primary else None
     cluster.run_frames(20)
     assert list_receivers(cluster, 10) == {(primary,)}
+
+
+def start_shard(routing):
+    """Return a cluster in which intersection 1, with poles 4 to 7, is a radio sector of its own."""
+    cluster = start_cluster(routing=routing)
+    first = cluster.settings.sector
+    second = replace(first, id=1, name="S1", intersections=first.intersections[1:], shard=first.id)
+    [shard] = merge_sectors([replace(first, intersections=first.intersections[:1]), second])
+    cluster.change_sector(joined_sectors=shard.joined_sectors)
+    cluster.run_frames(50)
+    return cluster
+
+
+def cut_second_sector(cluster, nodes):
+    def find_delay_ns(item):
+        return None if item.node in nodes and item.pole >= 4 else RADIO_DELAY_NS
+
+    cluster.filter_uplink = cluster.filter_downlink = find_delay_ns
+
+
+@pytest.mark.parametrize(
+    ("routing", "rank"), [("owner", 0), ("pair", 0), ("pair", 1), ("spread", 2)]
+)
+def test_node_that_is_cut_off_from_one_radio_sector_of_a_shard_is_passed_over(routing, rank):
+    cluster = start_shard(routing)
+    cut_second_sector(cluster, [node := cluster.settings.members[rank]])
+    cluster.run_frames(25)
+    for _ in range(40):
+        assert len(list_fused_poles(cluster.run_frames(1))) == 8
+        assert node not in cluster.get_status().receivers
+    # A primary that was passed over is tried again, at growing intervals.
+    outcomes = cluster.run_frames(200)
+    assert sum(max(list_fused_poles([item]), default=0) < 4 for item in outcomes) <= 12
+
+
+@pytest.mark.parametrize("routing", ["owner", "pair"])
+def test_radio_sector_that_is_down_changes_no_role(routing):
+    cluster = start_shard(routing)
+    primary = cluster.owner_node
+    cut_second_sector(cluster, cluster.settings.members)
+    for _ in range(80):
+        cluster.run_frames(1)
+        assert cluster.owner_node == primary
+        assert primary in cluster.get_status().receivers
+
+
+def test_node_is_readmitted_once_it_hears_the_radio_sector_again():
+    cluster = start_shard("spread")
+    cut_second_sector(cluster, cluster.settings.members[2:])
+    cluster.run_frames(30)
+    assert len(cluster.get_status().receivers) == 2
+    cut_second_sector(cluster, [])
+    cluster.run_frames(60)
+    assert len(cluster.get_status().receivers) == 3

@@ -78,5 +78,5 @@ receiver.
 A receiver is excluded once it has delivered nothing in two frames and six uploads, or in one frame
 if it was the owner and was taken over. It returns with the first hello that it relays after 2 s.
 Late relays exclude a receiver only while no other is excluded. An owner that receives nothing
-through any replica names another owner.
+through any replica names another owner. All of this applies to each radio sector of a shard.
 """

@@ -34,7 +34,7 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
     received_masks: bytearray = msgspec.field(default_factory=bytearray)
     # The parts of log that came from poles.
     direct_logs: list[bytes] = msgspec.field(default_factory=list)
-    _relaying_nodes: set[int] = msgspec.field(default_factory=set)
+    _relayed_logs: dict[int, bytes] = msgspec.field(default_factory=dict)  # by node
     _taken_bytes: int = 0
     _batch: UploadBatch | None = None
 
@@ -53,7 +53,7 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
         self.is_closed, self.received_masks = provisional.is_closed, provisional.received_masks
         self.is_shed |= provisional.is_shed
         self.log, self.direct_logs = provisional.log, provisional.direct_logs
-        self._relaying_nodes = provisional._relaying_nodes
+        self._relayed_logs = provisional._relayed_logs
         self.batch_ns = max(self.batch_ns, provisional.batch_ns)
 
     def add_direct_log(self, log: bytes) -> None:
@@ -63,12 +63,22 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
 
     def add_relayed_log(self, node: int, log: bytes) -> None:
         """Append uploads that came through the replica on node."""
-        self._relaying_nodes.add(node)
+        self._relayed_logs[node] = self._relayed_logs.get(node, b"") + log
         self.log += log
 
     def find_delivering_nodes(self, local_node: int) -> set[int]:
         """Return the nodes through which an upload has come to the replica on local_node."""
-        return self._relaying_nodes | ({local_node} if self.direct_logs else set())
+        return self._relayed_logs.keys() | ({local_node} if self.direct_logs else set())
+
+    def list_delivered_rows(self, local_node: int, plan: Plan) -> dict[int, NDArray[np.int64]]:
+        """Return the pole rows of the uploads that came through each of find_delivering_nodes."""
+        rows = {
+            node: parse_upload_log(bytearray(log), 0, plan).arrivals.pole_rows
+            for node, log in self._relayed_logs.items()
+        }
+        if self.direct_logs:
+            rows[local_node] = np.frombuffer(self.received_masks, np.int64).nonzero()[0]
+        return rows
 
     def find_heard_poles(self, plan: Plan) -> NDArray[np.bool_]:
         """Return, per pole, whether any of its data has arrived."""

@@ -330,7 +330,7 @@ class FrameProposer:
         is_skipping = self._load.is_shedding
         # In an overload, uploads are missing because their grants were late.
         if grants is not None and not (is_skipping or collection.is_provisional):
-            plans.receivers.observe_frame(collection)
+            plans.receivers.observe_frame(collection, grants, self._pipeline_settings)
         frame = collection.frame + PLAN_LEAD_FRAMES
         plans.receivers.observe_members(
             self._replica.is_member_down(frame), self._replica.avoided_nodes

@@ -254,7 +254,7 @@ class SectorReplica(SectorQueries):
         if any(message.logs.values()):
             self._plans.receivers.observe_uploads(node)
         if message.hellos:
-            self._plans.receivers.observe_hello(node, message.hellos[-1].frame)
+            self._plans.receivers.observe_hellos(node, message.hellos[-1].frame, message.hellos)
         for frame, batch_ns in message.requested_batches_ns.items():
             collection = self._ingest.collections.get(frame)
             if collection and not (collection.is_owned or collection.is_closed):
@@ -329,7 +329,9 @@ class SectorReplica(SectorQueries):
         self._downlink.repeat_replies()
         ingest.process_datagrams(time_ns, self.clock_offset_ns)
         if hellos := ingest.take_direct_hellos():
-            self._plans.receivers.observe_hello(self.identity.node, layout.get_frame(time_ns))
+            self._plans.receivers.observe_hellos(
+                self.identity.node, layout.get_frame(time_ns), hellos
+            )
         collections = [*ingest.collections.values()][-_RELAYED_FRAME_COUNT:]
         members = self._decisions.settings.members
         self._send_relays(
