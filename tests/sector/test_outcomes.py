@@ -52,6 +52,16 @@ def start_empty_cluster():
     return cluster
 
 
+def test_sector_without_intersections_lists_no_pole():
+    cluster = start_empty_cluster()
+    cluster.agents.clear()
+    cluster.run_frames(80)
+    status = cluster.get_status()
+    assert status.is_owner
+    assert not any(status.list_pole_faults().values())
+    assert status.unverified_poles == ()
+
+
 def test_totals_omit_the_frames_of_a_sector_without_intersections():
     cluster = start_empty_cluster()
     before = cluster.get_status()

@@ -154,7 +154,8 @@ class SectorQueries:
         newest = next(reversed(self._ingest.collections.values()), None)
         sessions = self._sessions.by_pole
         blindness_causes = pipeline.views.describe_blind_poles() if is_owner else {}
-        silent_poles = self._list_silent_poles(now) if is_owner else ()
+        is_empty = self._decisions.settings.is_empty  # Its only pole is a placeholder.
+        silent_poles = self._list_silent_poles(now) if is_owner and not is_empty else ()
         uplinks, counters = self._list_uplinks(newest), self._counters
         status = SectorStatus(
             replica=self._replica.get_status(now),
@@ -183,6 +184,8 @@ class SectorQueries:
                 key for key, item in sessions.items() if item.has_wrong_bundle
             ),
         )
+        if is_empty:
+            return status
         return add_calibration_faults(status, pipeline, self._proposer.fused_sector)
 
     def _list_uplinks(self, newest: FrameCollection | None) -> tuple[UplinkStatus, ...]:
