@@ -25,6 +25,13 @@ def _list_centres(configuration: EpochSettings) -> dict[int, Centre]:
     return {item.id: Centre(item.latitude, item.longitude) for item in intersections}
 
 
+@functools.lru_cache(_CACHED_EPOCH_COUNT)
+def group_intersections(configuration: EpochSettings) -> dict[int, tuple[int, ...]]:
+    """Return the IDs of the intersections that each radio sector has had, by its ID."""
+    sectors = decode_settings(configuration).sector.radio_sectors if configuration.payload else ()
+    return {item.id: tuple(item.used_intersection_ids) for item in sectors}
+
+
 def find_centre_period(
     get_epoch: Callable[[int], Epoch | None], newest_frame: int, first_frame: int
 ) -> CentrePeriod | None:

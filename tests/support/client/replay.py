@@ -31,7 +31,7 @@ class ScriptedDriver:
     def __init__(self, newest_frame):
         self.feed, self.expiry_frame, self.read_delay_s = LiveFeed(), 0, 0
         self.service_frames, self.outage_frames = range(10**9), ()
-        self.epochs, self.stale_frames = [], ()
+        self.epochs, self.stale_frames, self.live_epoch = [], (), None
         self.publish_frame(newest_frame)
 
     def build_outcome(self, frame):

@@ -31,7 +31,10 @@ class ReplicaServer:
     def __init__(self):
         self.drivers = {
             sector: SimpleNamespace(
-                feed=LiveFeed(), get_epoch=lambda _: None, find_slow_member=lambda: None
+                feed=LiveFeed(),
+                live_epoch=None,
+                get_epoch=lambda _: None,
+                find_slow_member=lambda: None,
             )
             for sector in (0, 1)
         }

@@ -20,7 +20,7 @@ from polefuse.results.rendering import render_result, render_results
 from polefuse.results.row_records import BASIC_ROW_STREAM_TYPE, OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
 from polefuse.results.row_stream import format_outcome_record
 from polefuse.results.selection import select_intersections
-from polefuse.sector.centres import find_centre_period, find_layout_period
+from polefuse.sector.centres import find_centre_period, find_layout_period, group_intersections
 from polefuse.server.api.authorization import SCOPE_KEY, require_scope
 from polefuse.server.api.live_subscriber import LiveSubscriber
 from polefuse.server.api.replay import Replay, is_after_removal
@@ -28,6 +28,7 @@ from polefuse.server.api.responses import ApiError, UnknownIdError, build_json_r
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.runtime.sector_driver import SectorDriver
 from polefuse.storage.limits import MAX_FRAME
+from polefuse.storage.values import Epoch
 
 _EVENT_STREAM_HEADERS: Final = {
     "Content-Type": "text/event-stream",
@@ -140,9 +141,9 @@ class ResultEndpoints:
         self.assigned_sectors: set[int] = set()
         self._routes: Mapping[int, SectorRoute] = {}
         # By radio sector ID. Live streams read these lists, so they are updated in place.
-        self._selections: dict[int, list[int]] = {}
-        # The sector ID of each stream of a whole shard, which has no other sector yet.
-        self._whole_streams: dict[LiveSubscriber, int] = {}
+        self._selections: dict[int, tuple[SectorRoute, list[int]]] = {}
+        # The route of each stream of a whole shard, which has no other sector yet.
+        self._whole_streams: dict[LiveSubscriber, SectorRoute] = {}
 
     @property
     def routes(self) -> Mapping[int, SectorRoute]:
@@ -151,29 +152,48 @@ class ResultEndpoints:
     @routes.setter
     def routes(self, routes: Mapping[int, SectorRoute]) -> None:
         self._routes = routes
-        for sector, selection in self._selections.items():
-            selection[:] = self._list_intersections(sector)
-        joined_shards = {route.shard for route in routes.values()} if self._whole_streams else ()
-        for subscriber, sector in self._whole_streams.items():
-            if sector in joined_shards and subscriber.binary_type == OUTCOME_STREAM_TYPE:
+        self.update_streams()
+
+    def update_streams(self) -> None:
+        """Let the live streams of whole sectors follow routes and each driver's live_epoch."""
+        for route, selection in self._selections.values():
+            selection[:] = self._list_intersections(route, self._get_live_epoch(route))
+        for subscriber, route in self._whole_streams.items():
+            if (joined_selection := self._find_live_selection(route)) is None:
+                continue
+            if subscriber.binary_type == OUTCOME_STREAM_TYPE:
                 subscriber.transport.abort()  # Stored outcomes would include the joined sector.
-            elif sector in joined_shards:
-                subscriber.intersections = self._get_selection(sector)
+            else:
+                subscriber.intersections = joined_selection
 
-    def _list_intersections(self, sector: int) -> list[int]:
-        """Return the IDs that sector has ever had."""
-        return [key for key, route in self._routes.items() if route.sector == sector]
+    def _get_live_epoch(self, route: SectorRoute) -> Epoch | None:
+        driver = self._drivers.get(route.shard_id)
+        return driver.live_epoch if driver else None
 
-    def _find_selection(self, request: web.Request) -> list[int] | None:
-        """Return the intersections of the requested sector; None if its shard has no others."""
-        route = self._find_sector_route(request)
-        is_alone = all(item.shard != route.shard_id for item in self._routes.values())
-        return None if is_alone else self._get_selection(route.sector)
+    def _list_intersections(self, route: SectorRoute, epoch: Epoch | None) -> list[int]:
+        """Return the IDs that the sector of route has ever had. routes may be older than epoch."""
+        ids = {key for key, item in self._routes.items() if item.sector == route.sector}
+        if epoch:
+            ids.update(group_intersections(epoch.configuration).get(route.sector, ()))
+        return sorted(ids)
 
-    def _get_selection(self, sector: int) -> list[int]:
-        if sector not in self._selections:
-            self._selections[sector] = self._list_intersections(sector)
-        return self._selections[sector]
+    def _is_shard_shared(self, route: SectorRoute, epoch: Epoch | None) -> bool:
+        if epoch and len(group_intersections(epoch.configuration)) > 1:
+            return True
+        return any(item.shard == route.shard_id for item in self._routes.values())
+
+    def _find_selection(self, route: SectorRoute, epoch: Epoch | None) -> list[int] | None:
+        """Return the intersections of the sector of route; None if its shard has no others."""
+        is_shared = self._is_shard_shared(route, epoch)
+        return self._list_intersections(route, epoch) if is_shared else None
+
+    def _find_live_selection(self, route: SectorRoute) -> list[int] | None:
+        """Return _find_selection as a list that update_streams keeps current."""
+        if route.sector not in self._selections:
+            if (selection := self._find_selection(route, self._get_live_epoch(route))) is None:
+                return None
+            self._selections[route.sector] = route, selection
+        return self._selections[route.sector][1]
 
     def _find_route(self, request: web.Request) -> tuple[int, SectorRoute]:
         intersection = _parse_integer("intersection", request.match_info["intersection"])
@@ -312,7 +332,8 @@ class ResultEndpoints:
             message = f"whole_shard must be true or false, got {whole_shard!a:.50}"
             raise ApiError(HTTPStatus.BAD_REQUEST, message)
         is_selected = intersection is None and whole_shard == "false"
-        selection = self._find_selection(request) if is_selected else None
+        route = self._find_sector_route(request) if is_selected else None
+        epoch, selection = None, self._find_selection(route, None) if route else None
         while frame <= last_frame:
             answer = await self._read_outcomes(driver, frame, last_frame)
             if answer.status != ReadStatus.FOUND:
@@ -323,6 +344,8 @@ class ResultEndpoints:
                 await _start_response(request, response)
             for outcome in answer.outcomes:
                 await self.throttle.acquire_slice()
+                if route and (frame_epoch := driver.get_epoch(frame)) is not epoch:
+                    epoch, selection = frame_epoch, self._find_selection(route, frame_epoch)
                 if intersection is None:
                     await response.write(_format_frame(frame, outcome, selection, bool(is_binary)))
                 elif result := render_result(outcome, frame, intersection):
@@ -361,13 +384,14 @@ class ResultEndpoints:
         # A subscriber learns of a removal later than its other intersections need their results.
         removed_ids = {key for key in ids if key in self.routes and self.routes[key].is_removed}
         ids = [key for key in ids if key not in removed_ids] or ids
-        shard = self._find_sector_route(request).shard_id
+        sector_route = self._find_sector_route(request)
+        shard = sector_route.shard_id
         for key in (key for key in ids if not is_served(key, attrgetter("shard_id"), shard)):
             message = f"sector {sector} has no intersection {key}"
             if key not in self.routes:
                 raise UnknownIdError(message)
             raise ApiError(HTTPStatus.NOT_FOUND, message)
-        if not ids and (selection := self._find_selection(request)):
+        if not ids and (selection := self._find_live_selection(sector_route)):
             return await self._stream_live(request, driver, selection)
         is_smaller = not ids or len(ids) * _ROW_TO_OUTCOME_SIZE_RATIO >= len(
             driver.intersection_ids
@@ -403,7 +427,7 @@ class ResultEndpoints:
         subscriber = LiveSubscriber(transport, ids, is_chunked, media_type)
         driver.feed.add_subscriber(subscriber, current_ids, self.throttle.acquire_slice)
         if ids is None:
-            self._whole_streams[subscriber] = self._find_sector_route(request).sector
+            self._whole_streams[subscriber] = self._find_sector_route(request)
         try:
             # The feed writes to the transport; aiohttp cancels this handler when that closes.
             await asyncio.Event().wait()

@@ -75,6 +75,8 @@ class SectorDriver:
         sector: Sector,
     ) -> None:
         self.feed = LiveFeed()
+        self.live_epoch: Epoch | None = None  # of the frame that feed publishes next
+        self.handle_live_epoch: Callable[[], None] = lambda: None  # called when it has changed
         self.deadline_ns = NEVER_NS
         self._context = context
         self._environment = context.environment
@@ -375,6 +377,9 @@ class SectorDriver:
             self._disk.submit_requests(local_requests)
 
     def _publish_decision(self, decision: Decision, has_more: bool) -> None:
+        if (epoch := self.get_epoch(decision.frame)) is not self.live_epoch:
+            self.live_epoch = epoch
+            self.handle_live_epoch()
         self.feed.publish_outcome(decision.frame, decision.outcome, has_more)
         offset_ns = self._replica.clock_offset_ns
         end_ns, collection = (

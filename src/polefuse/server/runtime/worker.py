@@ -352,6 +352,7 @@ class _Worker:
                 site,
                 sector,
             )
+            self._drivers[sector.id].handle_live_epoch = self._results.update_streams
             stack.pop_all()
         return ""
 
