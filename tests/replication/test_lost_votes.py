@@ -24,6 +24,7 @@ from tests.support.replication.clock_steps import (
     restore_site,
     take_backups,
 )
+from tests.support.replication.planted_faults import allow_one_confirmer
 from tests.support.replication.recovery import (
     build_cluster,
     corrupt_outcome,
@@ -210,7 +211,8 @@ def test_repeated_restore_keeps_the_frames_of_a_former_member(monkeypatch):
     assert [read_frame(cluster, node, frame).outcomes for node in (0, 1, 3)] == [[outcome]] * 3
 
 
-def test_results_of_a_replacement_disk_read_as_lost_until_a_disk_with_them_returns():
+def test_results_of_a_replacement_disk_read_as_lost_until_a_disk_with_them_returns(monkeypatch):
+    allow_one_confirmer(monkeypatch)
     cluster = build_cluster(
         build_fault(3, 11, FaultKind.ISOLATE, 2),
         build_fault(5, 1, FaultKind.CRASH, 0, disk=DiskState.EMPTY),

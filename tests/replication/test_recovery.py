@@ -18,6 +18,7 @@ from polefuse.simulation.schedules.trace import (
 )
 from polefuse.storage.framing import DISK_BLOCK_BYTES
 from polefuse.storage.vote_log import VOTE_FILE_NAMES
+from tests.support.replication.planted_faults import allow_one_confirmer
 from tests.support.replication.recovery import (
     DAY_S,
     assert_on_time,
@@ -89,7 +90,8 @@ def test_primary_that_starts_with_a_wrong_clock_changes_nothing(offset_s):
     run_cluster(cluster)
 
 
-def test_stale_replica_and_unaware_replica_cannot_overwrite_a_delivered_frame():
+def test_stale_replica_and_unaware_replica_cannot_overwrite_a_delivered_frame(monkeypatch):
+    allow_one_confirmer(monkeypatch)
     cluster = Cluster(QUORUM_WITH_LOST_DISK)
     assert get_status_at(cluster, 10, 1).is_ready
     assert read_frame(cluster, 1, get_frame(3 * SECOND_NS)).status is ReadStatus.UNKNOWN

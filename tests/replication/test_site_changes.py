@@ -17,6 +17,7 @@ from polefuse.simulation.schedules.schedule import DiskState, FaultKind
 from polefuse.simulation.schedules.trace import FIRST_FRAME, get_frame
 from polefuse.storage.values import Epoch, EpochSettings
 from tests.support.replication.clock_steps import build_restart
+from tests.support.replication.planted_faults import allow_one_confirmer
 from tests.support.replication.recovery import build_cluster, get_status_at, read_frame, run_cluster
 from tests.support.replication.scripted_schedules import FORGOTTEN_EPOCH, build_change, build_fault
 from tests.support.replication.site_changes import (
@@ -70,25 +71,27 @@ def test_restart_during_a_move_resumes_within_seconds():
         assert is_serving(cluster, 13), f"stop at {stop_s} s"
 
 
-def test_node_that_was_rebuilt_long_ago_resumes_with_one_empty_peer():
+def test_node_that_was_rebuilt_long_ago_confirms_an_empty_peer_only_with_the_third():
     cluster = build_cluster(
         build_fault(3, 1, FaultKind.CRASH, 0, disk=DiskState.EMPTY),
         build_fault(12, 15, FaultKind.CRASH, 2),
         build_fault(14, 1, FaultKind.CRASH, 1, disk=DiskState.EMPTY),
         is_single_fault=False,
     )
-    assert is_serving(cluster, 20)
+    assert not is_serving(cluster, 20)
+    assert is_serving(cluster, 32)
     run_cluster(cluster)
 
 
-def test_node_that_has_joined_by_a_move_resumes_with_one_empty_peer():
+def test_node_that_has_joined_by_a_move_confirms_an_empty_peer_only_with_the_third():
     cluster = build_cluster(
         build_fault(12, 15, FaultKind.CRASH, 2),
         build_fault(14, 1, FaultKind.CRASH, 1, disk=DiskState.EMPTY),
         changes=(build_change(3, (3, 1, 2)),),
         is_single_fault=False,
     )
-    assert is_serving(cluster, 20)
+    assert not is_serving(cluster, 20)
+    assert is_serving(cluster, 32)
     run_cluster(cluster)
 
 
@@ -107,7 +110,8 @@ def test_change_of_members_waits_for_all_of_them():
     run_cluster(cluster)
 
 
-def test_forgotten_epoch_applies_only_after_the_grants_of_the_previous_one_have_ended():
+def test_forgotten_epoch_applies_only_after_the_grants_of_the_previous_one_have_ended(monkeypatch):
+    allow_one_confirmer(monkeypatch)
     cluster = Cluster(FORGOTTEN_EPOCH)
     trace = cluster.run_schedule()
     plans = {item.decision.frame: item.decision.plan for item in trace.deliveries if item.node == 2}

@@ -85,8 +85,10 @@ def test_node_with_a_wrong_clock_resumes_beside_one_that_kept_running(skew_s):
     assert_service_resumes(cluster)
 
 
-def test_two_nodes_resume_after_a_power_failure_that_cost_one_disk():
+def test_third_node_is_awaited_after_a_power_failure_that_cost_one_disk():
     cluster = stop_nodes((0, 1, 2), 0)
     cluster.start_replica(0)
     cluster.start_replica(1, disk=cluster.disks[1])
+    assert cluster.run_frames(50) == []
+    cluster.start_replica(2, disk=cluster.disks[2])
     assert_service_resumes(cluster)

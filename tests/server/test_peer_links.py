@@ -134,14 +134,29 @@ def test_wrong_certificate_delivers_nothing(directory, tmp_path, certificate):
         tls.peer_client.load_verify_locations(directory.ca_path)
 
     async def connect_repeatedly():
-        async with open_links(directory, tls) as (client, _, messages), asyncio.timeout(30):
-            for expected_state in (True, False, True, False):
-                while client.is_connected(SERVER) != expected_state:
-                    await asyncio.sleep(0)
-                send_message(client, SERVER, b"vote")
-            return client.sent_bytes, messages
+        async with open_links(directory, tls) as (client, server, messages), asyncio.timeout(30):
+            closed_connections, remove_connection = [], client.remove_connection
 
-    assert uvloop.run(connect_repeatedly()) == (8, [])
+            def record_removal(connection):
+                closed_connections.append(connection)
+                remove_connection(connection)
+
+            client.remove_connection = record_removal
+            add_connection = client.add_connection
+
+            def send_vote(connection):
+                """Send it right behind the greeting, without waiting for the answer."""
+                add_connection(connection)
+                connection.queue_message(7, b"vote")
+                connection.flush_messages()
+
+            client.add_connection = send_vote
+            while len(closed_connections) < 2:
+                assert not (client.is_connected(SERVER) or server.is_connected(CLIENT))
+                await asyncio.sleep(0)
+            return messages
+
+    assert uvloop.run(connect_repeatedly()) == []
 
 
 def test_node_that_listens_on_a_secondary_address_exchanges_datagrams(directory):

@@ -81,7 +81,10 @@ class Heartbeats:
             self._reconfigurer.send_epochs(node)
         if self._membership.epochs.items:  # Until then, node may hold another history.
             self._epoch_log.merge_restore(summary.restored_revision)
+            was_confirmed = self._losses.is_confirmed
             self._losses.merge_confirmations(summary.losses)
+            if was_confirmed and not self._losses.is_confirmed:
+                self._fence.discard_reports()  # Another disk votes as this member.
             self._losses.clear_repaired_losses()
             self._epoch_log.merge_stale_frames(summary.stale_bounds)
         if echo is not None and is_fresh:

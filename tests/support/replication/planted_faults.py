@@ -46,6 +46,11 @@ def disable_witnesses(monkeypatch):
     monkeypatch.setattr(Fence, "update_witness_frame", Fence.witness_all_frames)
 
 
+def allow_one_confirmer(monkeypatch):
+    """Let an empty disk vote beside one peer, as one that was rolled back without a trace does."""
+    monkeypatch.setattr(DiskLosses, "_has_vote", False)
+
+
 class PlantedFault(NamedTuple):
     """checker must fail once old_text in function becomes new_text.
 
@@ -70,6 +75,7 @@ class PlantedFault(NamedTuple):
     def apply(self, monkeypatch, keeps_assertions=False):
         if not keeps_assertions:  # They would stop the replica before a checker could fail.
             monkeypatch.setattr(fail_invariant, "__code__", (lambda _description: None).__code__)
+        allow_one_confirmer(monkeypatch)
         if not self.detects_losses:
             monkeypatch.setattr(DiskLosses, "is_uncertain", lambda *_: False)
             monkeypatch.setattr(Fence, "cover_lost_frame", lambda *_: None)

@@ -25,12 +25,12 @@ Several lost disks
 
 A replica knows that it has lost votes if its directory is empty or a copy, if intact votes follow a
 damaged one, or if its peers or its machine remember another disk or a later write in its place. It
-then answers no reads until it is confirmed, by a member that has recorded the loss or by `polefuse
-site restore`. That limits the loss to the frames up to 1.3 s after its start, and its fence covers
-them. Until then it is fenced for all frames. A member whose own disk was replaced confirms another
-only together with the third, until it has stored the history and all members have recorded its
-loss. So does any member while the group's clock is not confirmed, because it may be behind the
-frames that were served before.
+then answers no reads until it is confirmed, by `polefuse site restore` or by all other members that
+are not destroyed, which record the loss. One member is not enough, because the earlier disk may
+still be serving with the other. That limits the loss to the frames up to 1.3 s after its start, or
+to those that the members have reported, and its fence covers them. Until then it is fenced for all
+frames, also if it learns of another disk in its place while it runs. A node that has yet to join
+needs only one member, if that one's own loss has ended and the group's clock is confirmed.
 
 A frame is uncertain if two of its voters may have lost their votes on it, with a disk or with a
 corrupt record, since those two may have decided it alone. No round runs for it until one of the

@@ -34,8 +34,8 @@ class DiskLosses:
     frame is uncertain: it may have been delivered, and no round could find its value. It stays
     undecided until one of the disks returns or an administrator accepts the loss.
 
-    An empty disk or a copy may have lost votes on any frame. A confirmed member or an administrator
-    confirms it, which ends the loss at the replica's start. All replicas keep the confirmations, so
+    An empty disk or a copy may have lost votes on any frame. The other members or an administrator
+    confirm it, which ends the loss at the replica's start. All replicas keep the confirmations, so
     a disk in whose place another one ran for a while finds that out, and from which frame.
 
     A parameter voted holds the records in the votes of a round, which replace those of heartbeats.
@@ -129,8 +129,8 @@ class DiskLosses:
     def confirm_disk(self, confirmer: int | None) -> None:
         """Limit this disk's loss to the frames on which an earlier run could have voted.
 
-        confirmer is the node of a confirmed member, or None for an administrator. The member must
-        hold the confirmation first, since it will have to tell a returning disk about this one.
+        confirmer is the node of a confirmed member, or None for an administrator. The members must
+        hold the confirmation first, since they will have to tell a returning disk about this one.
         """
         node, epochs = self._membership.node, self._membership.epochs
         if self.is_confirmed or not (epochs.items and self._timeline.clock.is_synchronized):
@@ -296,17 +296,22 @@ class DiskLosses:
         summaries = membership.get_current_summaries()
         return {membership.node, *(node for node in summaries if membership.peers[node].is_fresh)}
 
+    @property
+    def _has_vote(self) -> bool:
+        return self._membership.node in self._membership.epochs.get_members(MAX_FRAME)
+
     def _list_confirming_summaries(self, confirmer: int) -> list[Summary] | None:
         """Return the summaries of the members that must hold a confirmation, once all are fresh.
 
-        A confirmer whose own loss has not ended may leave with this disk, and a clock that is not
-        confirmed cannot bound the loss by the time. Either of them needs all other members.
+        A member needs all others, since its earlier disk may still be serving with one of them. So
+        does any other node if the confirmer's own loss has not ended, because it may leave with
+        this disk, or if the clock is not confirmed, which then cannot bound the loss.
         """
         membership, nodes = self._membership, {confirmer}
         peers, summary = membership.peers, membership.peers[confirmer].summary
         has_time = summary.held_back_ns is not None or self._timeline.clock.is_confirmed
         lost_frame = summary.losses.find_confirmed_frame(confirmer) - 1
-        if lost_frame in FrameSet(summary.losses.lost_bounds) or not has_time:
+        if self._has_vote or lost_frame in FrameSet(summary.losses.lost_bounds) or not has_time:
             nodes.update(membership.epochs.get_members(MAX_FRAME))
             nodes.difference_update((membership.node, *membership.target.destroyed_nodes))
         is_complete = all(node in peers and peers[node].is_fresh for node in nodes)

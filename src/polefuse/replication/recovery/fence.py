@@ -64,6 +64,10 @@ class Fence:
         self.frame = self._restart_frame = MAX_FRAME
         self._lost_frame, self._is_exact, self._reports = lost_frame, False, {}
 
+    def discard_reports(self) -> None:
+        """Fence all frames until the peers report again."""
+        self.reset_frame(self._lost_frame)
+
     def add_report(self, node: int, summary: Summary) -> None:
         """Lower the fence by a summary that node produced after this incarnation started."""
         if self._is_exact or not self._membership.is_current_member(node, summary):

@@ -7,6 +7,7 @@ is down or its queue is full, and the replication protocol retransmits what it s
 """
 
 import asyncio
+import contextlib
 import itertools
 import operator
 import secrets
@@ -21,10 +22,11 @@ from polefuse.config.certificates import format_peer_name
 from polefuse.config.site import Node, Replica
 from polefuse.constants import PEER_PROTOCOL_VERSION
 from polefuse.errors import InputError
-from polefuse.logs import log_info, log_warning
+from polefuse.logs import abort_worker, log_info, log_warning
 from polefuse.name_resolution import resolve_host
 from polefuse.replication.messages import is_heartbeat
 from polefuse.server.network.peer_listener import PeerListener
+from polefuse.server.network.peer_processes import PeerProcesses, Verdict
 from polefuse.server.network.peer_socket import PeerSocket
 from polefuse.server.network.tls import TlsContexts
 from polefuse.server.runtime.environment import NodeEnvironment
@@ -32,8 +34,8 @@ from polefuse.server.transport.blocks import BLOCK_HEADER
 from polefuse.server.transport.channel import Burst, Channel, ChannelOffer, SectorMessage
 from polefuse.server.transport.endpoint import Endpoint
 
-# Protocol version, node ID, worker, bulk flag, generation: the connecting side's first bytes.
-_GREETING: Final = struct.Struct("<HHH?Q")
+# A _Greeting: the connecting side's first bytes, and those of the answer.
+_GREETING: Final = struct.Struct("<HHH?QQQ?")
 # Payload size, sector ID. An empty payload is a heartbeat.
 _HEADER: Final = struct.Struct("<II")
 _HEARTBEAT: Final = _HEADER.pack(0, 0)
@@ -73,11 +75,28 @@ class _LinkKey(NamedTuple):
     is_bulk: bool
 
 
-class _Connection(asyncio.BufferedProtocol):
-    """Frames the messages of one TLS connection. key is None until the greeting has arrived."""
+class _Greeting(NamedTuple):
+    version: int  # of the peer protocol
+    node: int
+    worker: int
+    is_bulk: bool
+    generation: int
+    process_id: int
+    replaced_id: int  # A receiver with this process ID must restart.
+    is_refusal: bool  # The sender is connected to another process with the receiver's identity.
 
-    def __init__(self, links: "PeerLinks", key: _LinkKey | None) -> None:
-        self.key = key
+
+class ReplacedProcessError(Exception):
+    """A peer has admitted a later process of this node, which may have voted in its place."""
+
+
+class _Connection(asyncio.BufferedProtocol):
+    """Frames the messages of one TLS connection. key is None until the peer is admitted."""
+
+    def __init__(self, links: "PeerLinks", dialed_key: _LinkKey | None) -> None:
+        self.key: _LinkKey | None = None
+        self.dialed_key = dialed_key
+        self.process_id = 0  # of the peer
         self.closed = asyncio.Event()
         self.is_congested = False
         self.local_offer: ChannelOffer | None = None  # until the peer's has arrived
@@ -91,10 +110,8 @@ class _Connection(asyncio.BufferedProtocol):
         self.transport = cast(asyncio.Transport, transport)
         self.write_stream: Callable[[bytes], None] = self._write_transport
         self.transport.set_write_buffer_limits(_MAX_QUEUED_BYTES)
-        if self.key is not None:
-            local, generation = self._links.local, self._links.generation
-            fields = PEER_PROTOCOL_VERSION, local.node, local.worker, self.key.is_bulk, generation
-            self.transport.write(_GREETING.pack(*fields))
+        if self.dialed_key is not None:
+            self._send_greeting(self.dialed_key)
         self._links.add_connection(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -119,7 +136,8 @@ class _Connection(asyncio.BufferedProtocol):
         if self._unparsed or self.key is None:
             self._unparsed += data
             buffer = self._unparsed
-            if self.key is None and len(buffer) >= _GREETING.size:
+            has_greeting = self.key is None and len(buffer) >= _GREETING.size
+            if has_greeting and not self.transport.is_closing():
                 self._accept_greeting()
             if self.key is None:
                 return
@@ -151,12 +169,15 @@ class _Connection(asyncio.BufferedProtocol):
             self._links.handle_messages([((key.node, key.worker), messages)])
 
     def _accept_greeting(self) -> None:
-        version, node, worker, is_bulk, generation = _GREETING.unpack_from(self._unparsed)
+        greeting = _Greeting(*_GREETING.unpack_from(self._unparsed))
+        version, node, worker, is_bulk, generation = greeting[:5]
+        key = _LinkKey(node, worker, is_bulk)
         names = self.transport.get_extra_info("peercert").get("subjectAltName", ())
         if (
             version != PEER_PROTOCOL_VERSION
             or generation != self._links.generation
             or ("DNS", format_peer_name(node)) not in names
+            or self.dialed_key not in (None, key)
         ):
             log_warning(
                 "peer_rejected",
@@ -170,8 +191,29 @@ class _Connection(asyncio.BufferedProtocol):
             self.transport.abort()
             return
         del self._unparsed[: _GREETING.size]
-        self.key = _LinkKey(node, worker, is_bulk)
-        self._links.add_connection(self)
+        address = self.transport.get_extra_info("peername") or ("",)
+        verdict = self._links.judge_greeting(greeting, address[0].removeprefix("::ffff:"))
+        if self.dialed_key is None and verdict is not Verdict.DEFERRED:
+            self._send_greeting(key, is_refusal=verdict is Verdict.DUPLICATE)
+        if verdict is Verdict.ADMITTED:
+            self.key, self.process_id = key, greeting.process_id
+            self._links.add_connection(self)
+        else:
+            self.transport.close()
+
+    def _send_greeting(self, key: _LinkKey, is_refusal: bool = False) -> None:
+        local, processes = self._links.local, self._links.processes
+        greeting = _Greeting(
+            PEER_PROTOCOL_VERSION,
+            local.node,
+            local.worker,
+            key.is_bulk,
+            self._links.generation,
+            processes.process_id,
+            processes.get_replaced_id((key.node, key.worker)),
+            is_refusal,
+        )
+        self.transport.write(_GREETING.pack(*greeting))
 
     def queue_message(self, sector: int, payload: bytes) -> None:
         """Append a message to the next flush_messages."""
@@ -202,7 +244,7 @@ class _Connection(asyncio.BufferedProtocol):
         self._idle_intervals += 1
         if self._silent_intervals > _MAX_SILENT_INTERVALS:
             self.transport.abort()
-        elif self._idle_intervals > _MAX_IDLE_INTERVALS and not self.is_congested:
+        elif self.key and self._idle_intervals > _MAX_IDLE_INTERVALS and not self.is_congested:
             self._unsent.append(_HEARTBEAT)
             self.flush_messages()
             self._idle_intervals = 1  # this interval has only begun
@@ -224,6 +266,8 @@ class PeerLinks:
     ) -> None:
         self.local = local
         self.generation = generation
+        self.processes = PeerProcesses()
+        self.handle_replacement: Callable[[ReplacedProcessError], None] = abort_worker
         self.handle_messages = handle_messages
         # Returns the messages for a peer that precede all others on a new link.
         self.build_initial_messages: Callable[[Replica], list[SectorMessage]] = lambda _: []
@@ -240,6 +284,8 @@ class PeerLinks:
         self._unflushed: set[_Connection] = set()
         self._connectors: dict[tuple[Node, int, bool], asyncio.Task[None]] = {}
         self._peer_connected = asyncio.Event()
+        self._hosts: dict[int, str] = {}  # by node ID, like the next one
+        self._lookups: dict[int, asyncio.Task[None]] = {}
         self._interval_count = 0
         self._listen_host = ""
 
@@ -247,6 +293,11 @@ class PeerLinks:
     def loss_count(self) -> int:
         """The number of blocks from peers that lost packets."""
         return self._endpoint.loss_count
+
+    @property
+    def is_peer_missing(self) -> bool:
+        """Whether an expected peer had no confirmed channel at the latest check_liveness."""
+        return self._endpoint.is_peer_missing
 
     async def start_server(
         self,
@@ -269,6 +320,7 @@ class PeerLinks:
         self._expected_peers = {
             (node.id, worker) for node, worker in peers if node.id != self.local.node
         }
+        self._hosts = {node.id: node.host for node, _ in peers}
         expected = {
             (node, worker, is_bulk)
             for node, worker in peers
@@ -325,10 +377,52 @@ class PeerLinks:
                 confirmed_peers.add(peer)
         self._endpoint.is_peer_missing = not confirmed_peers >= self._expected_peers
         self._interval_count += 1
+        self.processes.advance_interval()
         includes_bulk = self._interval_count % _BULK_INTERVAL_FACTOR == 0
         for connection in list(self._connections):
-            if includes_bulk or (connection.key is not None and not connection.key.is_bulk):
+            key = connection.key or connection.dialed_key
+            if includes_bulk or (key is not None and not key.is_bulk):
                 connection.check_liveness()
+
+    def judge_greeting(self, greeting: _Greeting, address: str) -> Verdict:
+        """Apply greeting, which has come from address, and judge its sender."""
+        node, worker, processes = greeting.node, greeting.worker, self.processes
+        if greeting.replaced_id == processes.process_id and not greeting.is_refusal:
+            message = f"the node with ID {node} has admitted a later process of this node"
+            self.handle_replacement(ReplacedProcessError(message))
+            return Verdict.DEFERRED
+        if not processes.may_connect(node):
+            return Verdict.DEFERRED
+        if greeting.is_refusal:
+            processes.record_refusal(node)
+            self._abort_connections(lambda key, _: key.node != node)
+            return Verdict.DEFERRED
+        is_connected = self.is_connected(Replica(node, worker))
+        verdict = processes.judge_process(
+            (node, worker), greeting.process_id, address, is_connected
+        )
+        if verdict is Verdict.ADMITTED:
+            processes.clear_refusal()
+            self._abort_connections(
+                lambda key, process_id: (
+                    key[:2] == (node, worker) and process_id != greeting.process_id
+                )
+            )
+        elif node in self._hosts and node not in self._lookups:
+            self._lookups[node] = asyncio.create_task(self._resolve_node(node))
+        return verdict
+
+    def _abort_connections(self, is_selected: Callable[[_LinkKey, int], bool]) -> None:
+        """Abort the links for whose key and process ID is_selected is true."""
+        for key, connection in list(self._connections_by_key.items()):
+            if is_selected(_LinkKey(*key), connection.process_id):
+                connection.transport.abort()
+                self.remove_connection(connection)
+
+    async def _resolve_node(self, node: int) -> None:
+        with contextlib.suppress(OSError, KeyError):
+            self.processes.configured_addresses[node] = await resolve_host(self._hosts[node])
+        del self._lookups[node]
 
     def add_connection(self, connection: _Connection) -> None:
         """Track connection and, once its peer is known, replace the previous one to that peer."""
@@ -427,6 +521,8 @@ class PeerLinks:
         while True:
             while is_bulk and not self.is_connected(Replica(node.id, worker)):
                 await self._peer_connected.wait()
+            while not self.processes.may_connect(node.id):
+                await asyncio.sleep(_MIN_RECONNECT_INTERVAL_S)
             try:
                 transport, connection = await self._open_connection(node, worker, is_bulk)
             except Exception as error:  # such as OverflowError for a port above 65535
@@ -440,4 +536,6 @@ class PeerLinks:
                     await connection.closed.wait()
                 finally:
                     transport.abort()
-            await asyncio.sleep(interval_s)
+            await asyncio.sleep(
+                _MAX_RECONNECT_INTERVAL_S if self.processes.is_refused else interval_s
+            )

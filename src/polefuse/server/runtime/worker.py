@@ -383,7 +383,19 @@ class _Worker:
         self._balancing.run_checks(self._check_count)
         if self._check_count % _CHECKS_PER_CLOCK_UPDATE == 0:
             self._publish_group_clock()
+            if self._links.is_peer_missing:
+                self._record_sole_peers()
         self._reporter.refresh_status(self._check_count)
+
+    def _record_sole_peers(self) -> None:
+        """A second process of such a peer could serve with the third member at the same time."""
+        for sector in self._node.configuration.site.sectors:
+            if driver := self._drivers.get(sector.id):
+                status = driver.get_replication_status()
+                nodes = [item.node for item in status.peers if item.is_reachable]
+                for peer in sector.replicas:
+                    if status.is_ready and nodes == [peer.node]:
+                        self._links.processes.record_sole_peer((peer.node, peer.worker))
 
     def _publish_group_clock(self) -> None:
         if driver := next(iter(self._drivers.values()), None):

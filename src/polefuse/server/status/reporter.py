@@ -87,6 +87,7 @@ class StatusReporter:
         oldest_s = time.monotonic() - _FAILURE_REPORT_DURATION_S
         failures = (text for time_s, text in self._failures.values() if time_s > oldest_s)
         problems = self.configuration.outdated_reason, *self.sector_problems.values(), *failures
+        problems = *problems, *self._links.processes.list_problems()
         if self._links.local.worker == 0:
             problems = *problems, self.configuration.host_problem
             if self.configuration.lacks_earlier_votes:

@@ -1,0 +1,49 @@
+# Two processes with one node's identity
+
+## The problem
+
+The safety argument takes a start for proof that the node's earlier process has ended. A copied server, or a replacement for one that only seems dead, breaks that: see [the bug](bug-two-processes-of-one-node.md).
+Call the original A and the second process B. Both are node 0.
+
+## What was chosen
+
+| Case | Rule |
+|---|---|
+| B's disk is empty, or is recognized as a copy. | Every other member that is not destroyed must hold its confirmation before B gets a fence. Any quorum with A then contains a member that knows of B. |
+| A hears of that confirmation. | It fences all frames, and needs a new confirmation itself. Before, it only stopped answering reads. |
+| B connects to a peer that has a link to A. | The greetings carry a random process ID. The peer refuses B, and names its address after 2.5 s, which is longer than the link of a dead process lasts. |
+| A and B each reach one peer first, as after a peer's restart. | A refused process drops its other links, well within the 1.3 s for which one peer's report fences it. The process at the configured address displaces the other. |
+| A returns after a peer has admitted B. | The peer takes no message from it and tells it to restart, so that it gets a fence above B's votes. |
+| That peer had served with B alone. | It logs `history_may_have_forked`, and `status` gives the period until the peer restarts. |
+
+## What no node can prevent
+
+Let B be a block-level image of A, host directory included, and let a partition separate {A, 1} from {B, 2}.
+Node 2 sees node 1 fall silent, and node 0 restart with its own disk. It receives the same bytes if node 1 has died and node 0 has really restarted. The guarantees require it to serve in that run, as after a power failure that one server does not survive.
+Nodes A and 1 see only that node 2 is gone, which is a single fault, so they must serve too. The poles are no arbiter: each may reach only one side, or none.
+
+So either every restart waits for both peers, or this case forks. The first would turn any restart during another node's repair into a stop that needs an operator, and was not taken.
+The fork is reported when A reaches node 2 again, if node 2's worker has run throughout. The report says "may", because node 2 does not know whether the other side served, and no outcomes are compared.
+
+On real nodes, with a copy of A's ext4 image, 12 of 50 frames had two outcomes, and `status` named the second process and the period. With an empty disk and with `cp -a`, 18 to 41 of 50 fell to 0.
+
+## Options that lost
+
+A first version also made a joining node wait for all members. That gained nothing, since a move waits for them anyway, and `status` then suggested a restore for a new node. The others were not built.
+
+| Option | Why not |
+|---|---|
+| Accept a node only from its configured address. | Servers behind NAT, or with several addresses, connect from other ones. The address only breaks ties. |
+| Refuse a second connection without a process ID. | A process that reconnects after a lost reset would wait for its own dead link, and a returning process would go unnoticed. |
+| Let a node that has kept running wait for the third if A's link timed out instead of being closed. | A loss of power looks the same, so two of three nodes would no longer resume after one. |
+| Let heartbeats list the incarnation that each member hears. | It takes both processes out of service, and delays every ordinary restart. |
+
+## Cost
+
+A node with an empty or copied disk no longer serves while a second node of the sector is down. That is a double fault. Before, two nodes resumed if the group's clock was confirmed.
+Now the sector waits for the third, for `site restore --without`, or for `replace-node --destroyed`, and `status` says so. A single fault costs nothing.
+
+Three tests expected that service and now expect the wait. Three scripted schedules, the tests of forgotten epochs, and the planted faults, reach other safeguards through an empty disk beside one peer.
+They run unchanged with this rule switched off, since a rollback that leaves no trace still reaches those safeguards.
+
+The greeting grows from 15 to 32 bytes and is answered, so a new link takes one more round trip. It is part of peer protocol 5.
