@@ -18,3 +18,15 @@ one revision of its declaration and one pose, and replicas merge them only if th
 | | Require 4 m of travel for a witness | Chosen. The cells of those first metres are credited afterwards, so a view loses no edge. |
 | Declarations | Every pole declares, and an unknown one observes nothing | Rejected. Older agents never would, and each start would wait for a round of up to 60 s. |
 | | Replicas exchange all fragments every 3 s | Chosen. The owner also completes a declaration from fragments that went to a standby. |
+
+## Measurements
+
+| `benchmarks.sensor_layouts`, seeds 2000 to 2047, percent | Before | After |
+|---|--:|--:|
+| 37 layouts without a fault: covered road that is called unobserved | 1.44 | 1.46 |
+| The same: hidden road users where the result claims to observe | 2.19 | 2.08 |
+| 6 with a knock: covered road that is called unobserved | 2.27 | 2.57 |
+| The same: hidden road users where the result claims to observe | 18.70 | 1.99 |
+
+The first row rose in four layouts, by up to 0.4 points. The guess was that pedestrians need 3 s to travel 4 m, but 2 m in ten frames recovered only 0.1 of 0.9 points in three of them.
+It also let rain claim 3 of 81 blocks in one of four runs of ten minutes, and 1.5 m in 12 frames claimed 4. With 4 m it claimed none. So the rest was probably vouched for by objects that never moved.

@@ -17,8 +17,16 @@ The two slots are a precaution, not a measured gain: two points of one long vehi
 
 **Open.** In the 18th scene, least squares divides 5° into 1.7° for the pole and leaves 6% false objects. A proposal comes and goes.
 
-**Failed: a late sensor.** The same sums with 16 more bins for lags up to 0.75 s were tried on 12 scenes with one sensor 0.3 or 0.6 s late. Without them, six have 0.7 to 14.6% false objects.
-With them, the worst fell to 0, another rose from 0.7 to 4.5%, and ten did not change. Why so few votes arise was not examined. It is not shipped.
+## A late sensor
+
+The same sums have 16 more bins, for lags of up to 0.75 s. Longer ones would resemble a following vehicle. In these 12 scenes, one sensor becomes 0.3 or 0.6 s late at 25 s.
+
+| Version | False objects from 70 to 90 s |
+|---|---|
+| No lags | Six scenes have 0.7 to 14.6%. |
+| A vote needs its whole tolerance of 1 m inside the bins. | The worst fell to 0, and another rose to 4.5%. It was nearly dropped, but a trace showed no votes while queues left, because slow vehicles failed that rule. |
+| Votes are clipped to the bins (chosen). | One has 3.6%, and is excluded by 90 s. The others have at most 0.3%. |
+| Joined pairs vote too. | All have at most 0.3%. Rejected, since a detector that reports the rear of vehicles would look late. |
 
 ## A repaired pole
 

@@ -5,22 +5,8 @@ import numpy as np
 from tests.support.fusion.detection_site import Case, DetectionSite
 from tests.support.fusion.proposals import watch_site
 from tests.support.fusion.signal_traffic import generate_traffic
-from tests.support.fusion.turned_sensors import CAMERA_AND_RADAR, HALVES, TwoSensorSite
+from tests.support.fusion.turned_sensors import HALVES, TwoSensorSite
 from tests.support.known_issues import mark_known_issue
-
-
-def assert_few_false_objects(site):
-    site.run_until(site.convert_time(70))
-    counts = site.count_errors(90)
-    assert counts["false"] < 0.01 * counts["road_user"]
-
-
-@mark_known_issue("the pole's other sensor keeps it in agreement")
-def test_pole_with_one_sensor_late_is_found():
-    site = TwoSensorSite(111, CAMERA_AND_RADAR, 2)
-    site.run_until(site.convert_time(25))
-    site.lags_s["camera"] = 0.6
-    assert_few_false_objects(site)
 
 
 @mark_known_issue("the correction of the whole pole divides the error between its sensors")
@@ -28,7 +14,9 @@ def test_pole_with_one_sensor_slightly_turned_is_found():
     site = TwoSensorSite(1, HALVES, 3)
     site.run_until(site.convert_time(25))
     site.turns_deg["left"] = -5
-    assert_few_false_objects(site)
+    site.run_until(site.convert_time(70))
+    counts = site.count_errors(90)
+    assert counts["false"] < 0.01 * counts["road_user"]
 
 
 class OtherTrafficSite(DetectionSite):

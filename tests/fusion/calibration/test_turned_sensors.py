@@ -1,4 +1,4 @@
-"""One sensor of a pole turns, while the other keeps the pole in agreement with its partners."""
+"""One sensor of a pole turns or is late, while the other keeps the pole verified."""
 
 import pytest
 
@@ -24,3 +24,14 @@ def test_pole_with_a_turned_sensor_is_excluded_until_its_repair(names, turn_deg,
     site.turns_deg.clear()
     site.run_until(site.convert_time(135))
     assert_no_faults(site, 140)
+
+
+@pytest.mark.parametrize(("seed", "names"), [(102, HALVES), (111, CAMERA_AND_RADAR)])
+def test_pole_with_a_late_sensor_is_excluded(seed, names):
+    site = TwoSensorSite(seed, names, 2)
+    site.run_until(site.convert_time(25))
+    site.lags_s[names[0]] = 0.6
+    site.run_until(site.convert_time(70))
+    counts = site.count_errors(90)
+    assert counts["false"] + counts["missed"] < 0.005 * counts["road_user"]
+    assert site.get_fusion().pole_health.weights.tolist() == [0, 1]

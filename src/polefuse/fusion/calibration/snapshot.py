@@ -26,7 +26,7 @@ from polefuse.fusion.calibration.state import (
     MAX_PATH_POINTS,
     POSE_COUNT,
     REVIEW_DTYPE,
-    TURN_BIN_COUNT,
+    SENSOR_BIN_COUNT,
     WEDGE_COUNT,
     CalibrationState,
 )
@@ -71,7 +71,7 @@ _TEST_DTYPE: Final = np.dtype(
         ("key", "<u8"),
         *((name, REVIEW_DTYPE[name]) for name in REVIEW_DTYPE.names or ()),
         ("has_turned_sensor", "?"),
-        ("turn_sums", "<f2", (WEDGE_COUNT, TURN_BIN_COUNT)),
+        ("turn_sums", "<f2", (WEDGE_COUNT, SENSOR_BIN_COUNT)),
     ]
 )
 _SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes])

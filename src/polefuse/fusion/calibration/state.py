@@ -30,6 +30,7 @@ _MAX_TRIAL_SIGHTINGS: Final = 32
 LOG_LENGTH: Final = 1024
 MAX_PATH_POINTS: Final = 128
 WEDGE_COUNT, TURN_BIN_COUNT = 16, 240
+SENSOR_BIN_COUNT: Final = TURN_BIN_COUNT + 16  # the bins of a turn, and then those of a lag
 MOVED_EVIDENCE: Final = 4.0  # the movement_log_odds from which a pole counts as moved
 # Poles detect the categories of road users up to different ranges, which ascend in this order.
 CATEGORY_COUNT: Final = 3
@@ -166,7 +167,7 @@ MONITOR_DTYPE: Final = np.dtype(
         ("path_evidence", np.float32),  # that it lacks objects on its own paths
         *((name, np.bool_) for name in (*FAULT_FLAGS, "is_excluded", "is_faulty")),
         ("is_discordant", np.bool_),  # see applied_poses._check_survey
-        ("has_turned_sensor", np.bool_),  # it is then inconsistent; see turned_sensors.py
+        ("has_turned_sensor", np.bool_),  # or a late one; see turned_sensors.py
         ("turn_peaks", np.float32, WEDGE_COUNT),  # upper bounds of its turn_sums
         ("turn_evidence", np.float32),
         ("log_count", np.int64),  # of the points that were ever logged
@@ -267,7 +268,7 @@ SCENE_DTYPE: Final = np.dtype(
         ("witness_masks", np.int64, MAX_SCENE_ROWS),  # the members that have a match for the row
         ("dissent_masks", np.int64, MAX_SCENE_ROWS),  # those that see its position, but have none
         ("member_gains", np.float64, MAX_MEMBERS),  # see witnesses.py
-        ("turn_votes", np.uint8, TURN_BIN_COUNT),  # all 0 between calls of turned_sensors.py
+        ("turn_votes", np.uint8, SENSOR_BIN_COUNT),  # all 0 between calls of turned_sensors.py
         ("jacobian", np.complex128, 2 * ERROR_COUNT),
         # The normal equations. The next column is their right side, and the next row is scratch.
         ("system", np.float64, (MAX_UNKNOWNS + 1, MAX_UNKNOWNS + 1)),
@@ -286,6 +287,6 @@ class CalibrationState(NamedTuple):
     trials: RecordArray  # [pole, TRIALS_PER_POLE]
     logs: RecordArray  # [pole, LOG_LENGTH] of POINT_DTYPE, a ring buffer
     reviews: RecordArray  # [pole]
-    turn_sums: NDArray[np.float32]  # [pole, WEDGE_COUNT, TURN_BIN_COUNT]
+    turn_sums: NDArray[np.float32]  # [pole, WEDGE_COUNT, SENSOR_BIN_COUNT]
     variance_priors: NDArray[np.float64]  # [pole]
     scene: RecordArray  # [1], scratch space

@@ -1,10 +1,13 @@
-"""Finds a pole of which one sensor has turned, while its others keep it verified.
+"""Finds a pole of which one sensor has turned or is late, while its others keep it verified.
 
 A token does not name its sensor, so the test is by bearing. A turned sensor reports a road user of
 another pole at the right range but at another bearing, where nothing matches it. Each such pair
 votes for its angle, in a cumulative sum per wedge of bearings. The wedges' sums for one angle add
 up, so matches in the wedges of other sensors refute nothing. No single pose corrects such a pole,
 so it is excluded until its sightings in those wedges match again.
+
+A late sensor reports a vehicle behind its position, and votes for that lag in the same way. The
+lags end below the headways of real traffic.
 """
 
 import cmath
@@ -21,13 +24,21 @@ from polefuse.fusion.calibration.matching import (
     get_position,
     get_sighting,
     measure_length,
+    measure_speed,
 )
-from polefuse.fusion.calibration.state import TURN_BIN_COUNT, WEDGE_COUNT, CalibrationState
+from polefuse.fusion.calibration.state import (
+    SENSOR_BIN_COUNT,
+    TURN_BIN_COUNT,
+    WEDGE_COUNT,
+    CalibrationState,
+)
 from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
 
 _BIN_RAD: Final = 2 * math.pi / TURN_BIN_COUNT
+_LAG_BIN_S: Final = 0.05
+_MAX_LAG_S: Final = _LAG_BIN_S * (SENSOR_BIN_COUNT - TURN_BIN_COUNT - 1)
 _TOLERANCE_M: Final = 1.0  # along and across the line of sight
 _MIN_DISPLACEMENT_M: Final = 1.5  # below it, a turned sighting may still match
 _MIN_EXISTENCE: Final = 0.5
@@ -47,57 +58,87 @@ _RECOVERED_EVIDENCE: Final = 2.0
 
 
 @internal_kernel
-def _find_turn_rad(
+def _has_velocity(state: CalibrationState, group: Record, row: int, expected_m_s: complex) -> bool:
+    """Return whether the sighting in row moves at about expected_m_s, or has no slot to show it."""
+    scene = state.scene[0]
+    error_m_s = complex(scene.vx_m_s[row], scene.vy_m_s[row]) - expected_m_s
+    limit_m_s = _SPEED_TOLERANCE_M_S + _SPEED_TOLERANCE_SHARE * measure_length(expected_m_s)
+    is_alike = measure_length(error_m_s) < limit_m_s
+    is_alike &= get_sighting(scene, group, state.sightings, row).has_velocity
+    return bool(is_alike or state.monitors[group.pole_rows[scene.members[row]]].is_excluded)
+
+
+@internal_kernel
+def _add_votes(scene: Record, first_bin: int, vote: int, centre: float, step_m: float) -> None:
+    """Vote for the bins within _TOLERANCE_M of first_bin + centre. Each spans step_m."""
+    width = _TOLERANCE_M / step_m
+    for index in range(math.ceil(centre - width), math.floor(centre + width) + 1):
+        target = first_bin + index % TURN_BIN_COUNT
+        if target < SENSOR_BIN_COUNT:
+            scene.turn_votes[target] = max(scene.turn_votes[target], vote)
+
+
+@internal_kernel
+def _compare_rows(
     state: CalibrationState, group: Record, row: int, witness: int, origin_m: complex
-) -> float:
-    """Return the turn about origin_m that moves the row witness to row, or NaN if none does."""
+) -> bool:
+    """Vote for the turn about origin_m and the lag that move witness to row. Return if one does."""
     scene = state.scene[0]
     velocity_m_s = complex(scene.vx_m_s[witness], scene.vy_m_s[witness])
     expected_m = get_position(scene, witness) - origin_m
     expected_m += velocity_m_s * (scene.age_s[witness] - scene.age_s[row])
     offset_m = get_position(scene, row) - origin_m
-    is_alike = abs(measure_length(offset_m) - measure_length(expected_m)) < _TOLERANCE_M
-    if not (is_alike and get_category(scene, row) == get_category(scene, witness)):
-        return math.nan
-    turn_rad = cmath.phase(offset_m * expected_m.conjugate())
-    if not state.monitors[group.pole_rows[scene.members[row]]].is_excluded:  # or it has no slots
-        error_m_s = complex(scene.vx_m_s[row], scene.vy_m_s[row])
-        error_m_s -= velocity_m_s * cmath.rect(1.0, turn_rad)
-        limit_m_s = _SPEED_TOLERANCE_M_S + _SPEED_TOLERANCE_SHARE * measure_length(velocity_m_s)
-        has_velocity = get_sighting(scene, group, state.sightings, row).has_velocity
-        if not (has_velocity and measure_length(error_m_s) < limit_m_s):
-            return math.nan
-    return turn_rad
+    if measure_length(offset_m - expected_m) < _MIN_DISPLACEMENT_M:
+        return False
+    slot_index = get_sighting(scene, group, state.sightings, witness).slot_index
+    is_joined = get_sighting(scene, group, state.sightings, row).slot_index == slot_index
+    vote = _ABSTENTION if is_joined else _VOTE
+    has_vote = False
+    range_m = max(measure_length(expected_m), 1.0)
+    if abs(measure_length(offset_m) - range_m) < _TOLERANCE_M:
+        turn_rad = cmath.phase(offset_m * expected_m.conjugate())
+        has_vote = _has_velocity(state, group, row, velocity_m_s * cmath.rect(1.0, turn_rad))
+        if has_vote:
+            _add_votes(scene, 0, vote, turn_rad / _BIN_RAD, _BIN_RAD * range_m)
+    speed_m_s = measure_length(velocity_m_s)
+    lag_m = (expected_m - offset_m) * velocity_m_s.conjugate() * (1 / speed_m_s)
+    step_m = _LAG_BIN_S * speed_m_s
+    is_behind = _TOLERANCE_M < lag_m.real < _MAX_LAG_S * speed_m_s
+    is_behind &= abs(lag_m.imag) < _TOLERANCE_M
+    if is_behind and _has_velocity(state, group, row, velocity_m_s):
+        _add_votes(scene, TURN_BIN_COUNT, vote, lag_m.real / step_m, step_m)
+        return True
+    return has_vote
 
 
 @internal_kernel
 def _add_witness(
     state: CalibrationState, group: Record, member: int, witness: int, sums: NDArray[np.float32]
 ) -> None:
-    """Compare the sightings of member with the row witness. sums is [wedge, turn bin]."""
+    """Compare the sightings of member with the row witness. sums is [wedge, bin]."""
     scene, monitor = state.scene[0], state.monitors[group.pole_rows[member]]
     origin_m = get_origin(group, group.estimate.errors, member)
     offset_m = get_position(scene, witness) - origin_m
     wedge = find_bearing_bin(offset_m.real, offset_m.imag) * WEDGE_COUNT // BEARING_BIN_COUNT
-    step_m, votes, has_vote = _BIN_RAD * max(measure_length(offset_m), 1.0), scene.turn_votes, False
-    slot_index = get_sighting(scene, group, state.sightings, witness).slot_index
+    votes, has_vote = scene.turn_votes, False
     for row in range(scene.starts[member], scene.starts[member + 1]):
-        if scene.witness_masks[row]:
-            continue
-        turn = _find_turn_rad(state, group, row, witness, origin_m) / _BIN_RAD
-        if abs(turn) * step_m > _MIN_DISPLACEMENT_M:
-            has_vote, width = True, _TOLERANCE_M / step_m
-            is_joined = get_sighting(scene, group, state.sightings, row).slot_index == slot_index
-            vote = _ABSTENTION if is_joined and not monitor.is_excluded else _VOTE
-            for index in range(math.ceil(turn - width), math.floor(turn + width) + 1):
-                votes[index % TURN_BIN_COUNT] = max(votes[index % TURN_BIN_COUNT], vote)
+        if not scene.witness_masks[row] and get_category(scene, row) == get_category(
+            scene, witness
+        ):
+            has_vote |= _compare_rows(state, group, row, witness, origin_m)
     if not (has_vote or monitor.turn_peaks[wedge]):
         return
     is_matched, peak = scene.witness_masks[witness] >> member & 1, 0.0
-    for index in range(TURN_BIN_COUNT):
-        is_testable = min(index, TURN_BIN_COUNT - index) * step_m > _MIN_DISPLACEMENT_M
+    turn_step_m = _BIN_RAD * measure_length(offset_m)
+    lag_step_m = _LAG_BIN_S * measure_speed(scene, witness)
+    for index in range(SENSOR_BIN_COUNT):
+        displacement_m = min(index, TURN_BIN_COUNT - index) * turn_step_m
+        if index >= TURN_BIN_COUNT:
+            displacement_m = (index - TURN_BIN_COUNT) * lag_step_m
+        is_testable = displacement_m > _MIN_DISPLACEMENT_M
         cost = _MATCH_COST if is_matched and is_testable else _MISS_COST
-        gain = 1.0 * (votes[index] == _VOTE) if votes[index] else -cost
+        is_counted = votes[index] == _VOTE or monitor.is_excluded  # which has no slots
+        gain = 1.0 * is_counted if votes[index] else -cost
         previous = sums[wedge, index]
         total = min(max(previous + scene.novelties[witness] * gain, 0.0), _MAX_WEDGE_EVIDENCE)
         if total < previous and previous > 1 and is_matched and is_testable:
@@ -113,7 +154,7 @@ def _measure_evidence(monitor: Record, sums: NDArray[np.float32]) -> float:
     bound = evidence = 0.0
     for peak in monitor.turn_peaks:
         bound += peak
-    for index in range(TURN_BIN_COUNT * (bound > _RECOVERED_EVIDENCE)):
+    for index in range(SENSOR_BIN_COUNT * (bound > _RECOVERED_EVIDENCE)):
         total = 0.0
         for wedge in range(WEDGE_COUNT):
             total += sums[wedge, index]
