@@ -1,8 +1,9 @@
 """Reads and writes the files of one unit.
 
-A write owns the frames of which it has outcomes, and keeps the rows of all others. So in whatever
-order archivers write, a file never loses a frame. The coverage file is written last and read first,
-so it never claims a frame that another file of its unit lacks.
+A write owns the frames of which it has outcomes, for its own intersections, and keeps all other
+rows. So in whatever order archivers write, a file never loses a frame, nor the rows of a sector
+whose ID a restore has freed. The coverage file is written last and read first, so it never claims a
+frame that another file of its unit lacks.
 """
 
 import contextlib
@@ -185,28 +186,38 @@ def _clip_coverage(coverage: Any, frames: range) -> Any:
     return coverage.filter(starts < stops)
 
 
-def _merge_rows(unit: Unit, name: str, stored: Any, table: Any, is_owned: FrameMask) -> Any:
-    """Return the rows of table in the frames of is_owned, and those of stored in the others."""
+def _merge_rows(
+    unit: Unit, name: str, stored: Any, table: Any, is_owned: FrameMask, coverage: Any
+) -> Any:
+    """Return the rows of table in the frames of is_owned, and those of stored in the others.
+
+    The stored rows of the intersections that coverage lacks stay in all frames.
+    """
+    is_own = pc.is_in(stored["intersection"], pc.unique(coverage["intersection"]))
+    own, foreign = stored.filter(is_own), stored.filter(pc.invert(is_own))
     if name == "coverage":
-        is_owned = is_owned | ~_mark_rows(stored, unit)
+        is_owned = is_owned | ~_mark_rows(own, unit)
         parts = [
             _clip_coverage(item, frames)
-            for item, mask in ((stored, ~is_owned), (table, is_owned))
+            for item, mask in ((own, ~is_owned), (table, is_owned))
             for frames in list_ranges(mask, unit)
         ]
-        return merge_periods(pa.concat_tables(parts)).cast(table.schema)
+        return merge_periods(pa.concat_tables([*parts, foreign])).cast(table.schema)
     column = "time" if name == "passages" else "frame"
-    merged = pa.concat_tables(
+    parts = [
         item.filter(mask[get_array(item, column) - unit.first_frame])
-        for item, mask in ((stored, ~is_owned), (table, is_owned))
-    )
+        for item, mask in ((own, ~is_owned), (table, is_owned))
+    ]
+    merged = pa.concat_tables([foreign, *parts])
     if name == "tracks":  # The objects of a frame are the same for every writer.
         return merged if len(merged) > len(stored) else stored
     return merged.take(np.argsort(get_array(merged, column) // MINUTE_FRAMES, kind="stable"))
 
 
-def write_rows(store: Store, unit: Unit, name: str, table: Any, is_owned: FrameMask) -> None:
-    """Make the rows of table those of the frames of is_owned, in the file of table name."""
+def write_rows(
+    store: Store, unit: Unit, name: str, table: Any, is_owned: FrameMask, coverage: Any
+) -> None:
+    """Store table as the rows of name in the frames of is_owned, for coverage's intersections."""
     options, encoded = (_TRACK_FILE_OPTIONS, ["class"]) if name == "tracks" else ({}, [])
     table = table.cast(SCHEMAS[name])
     content = encode_table(table, **options)
@@ -215,7 +226,7 @@ def write_rows(store: Store, unit: Unit, name: str, table: Any, is_owned: FrameM
         if previous != memoryview(content).cast("B"):
             with contextlib.suppress(DamagedFileError):
                 stored = read_unit_table(store, unit, name, encoded=encoded).cast(table.schema)
-                merged = _merge_rows(unit, name, stored, table, is_owned)
+                merged = _merge_rows(unit, name, stored, table, is_owned, coverage)
                 return previous if merged is stored else encode_table(merged, **options)
         return content
 
@@ -268,10 +279,11 @@ def write_unit(
             episodes = read_unit_table(store, unit, "episodes")  # They may have been derived.
             store.create_table(unit.get_path("episodes"), episodes)
     _delete_outdated_day(store, unit)
-    write_rows(store, unit, "passages", tables["passages"], is_owned)
+    write_table = partial(write_rows, store, unit, is_owned=is_owned, coverage=tables["coverage"])
+    write_table("passages", tables["passages"])
     if unit.frame_count == QUARTER_FRAMES:
         _write_sums(store, unit)
     for name in ("conflicts", "episodes"):
-        write_rows(store, unit, name, tables[name], is_owned)
-    write_rows(store, unit, "coverage", merge_periods(tables["coverage"]), is_owned)
+        write_table(name, tables[name])
+    write_table("coverage", merge_periods(tables["coverage"]))
     _delete_outdated_day(store, unit)  # Another archiver may have merged it meanwhile.

@@ -303,7 +303,7 @@ class ShardWriter:
 
     def _write_tracks(self, unit: Unit, table: Any, coverage: Any) -> None:
         if len(table):
-            write_rows(self.store, unit, "tracks", table, mark_frames(coverage, unit)[0])
+            write_rows(self.store, unit, "tracks", table, mark_frames(coverage, unit)[0], coverage)
 
     def _advance_to(self, frame: int) -> None:
         quarter = Unit(frame, 1, self.shard.id).get_parent(QUARTER_FRAMES)

@@ -35,7 +35,8 @@ NORTH_CROSSING = [(0, -10, 12), (15, 10, 12)]
 class Scene:
     """Two intersections that are observed and empty, except for what is added."""
 
-    def __init__(self):
+    def __init__(self, first_id=0):
+        self.first_id = first_id  # of the intersections in the outcomes
         self.objects, self.hazards = defaultdict(list), defaultdict(list)
         self.abstains, self.rectangles = set(), {}  # by frame and intersection
         self._next_id = 1
@@ -85,7 +86,7 @@ class Scene:
 
         results, tables = np.zeros(2, ROW_DTYPES[0]), [[] for _ in ROW_DTYPES[1:]]
         for index, result in enumerate(results):
-            result["intersection"], key = index, (frame, index)
+            result["intersection"], key = self.first_id + index, (frame, index)
             if key in self.abstains:
                 result["abstain_reason"] = AbstainReason.NO_EVIDENCE
                 continue
