@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.archive.layout import DAY_FRAMES, QUARTER_FRAMES, Unit, create_archive
+from polefuse.archive.retention import list_units_after
 from polefuse.archive.store import Store, StoreError
 from polefuse.client.connection import HistoryGap
 from polefuse.errors import InputError
@@ -328,3 +329,12 @@ def test_fill_that_is_overtaken_by_a_larger_one_at_any_step_loses_no_row(tmp_pat
         assert (directory / day.get_path("coverage")).exists()
         assert read_files(directory) == read_files(tmp_path / "expected")
     assert step_count > 10
+
+
+def test_quarter_hour_with_outcomes_after_the_site_s_time_is_in_its_future(tmp_path):
+    period = range(MIDNIGHT, MIDNIGHT + QUARTER_FRAMES + 600)
+    store = Archive(str(tmp_path)).write_period(Scene().list_outcomes, period).store
+    quarter, minute = Unit(MIDNIGHT, QUARTER_FRAMES, 0), Unit(period.stop - 600, 600, 0)
+    assert quarter in list_units_after(store, 0, MIDNIGHT + 3000)
+    assert list_units_after(store, 0, quarter.stop_frame - 5) == [minute]
+    assert list_units_after(store, 0, period.stop - 5) == []

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Iterator, Sequence
+from typing import Final
 
 from polefuse.archive.layout import (
     DAY_FRAMES,
@@ -17,6 +18,9 @@ from polefuse.archive.layout import (
 )
 from polefuse.archive.store import MissingFileError, Store
 from polefuse.archive.units import delete_unit, mark_frames, read_coverage
+from polefuse.constants import FRAMES_PER_SECOND
+
+_CLOCK_MARGIN_FRAMES: Final = 10 * FRAMES_PER_SECOND
 
 
 def _iterate_archived_counts(
@@ -68,12 +72,23 @@ def delete_old_tracks(store: Store, shard: int, stop_frame: int, retention_frame
 
 
 def list_units_after(store: Store, shard: int, frame: int) -> list[Unit]:
-    """Return the minutes and the quarter hours that start after frame."""
+    """Return the minutes and the quarter hours that start after frame, or have later outcomes."""
     units = list_minutes(store, shard)
     for first_frame in list_dates(store):
         if first_frame + DAY_FRAMES > frame:
             units += list_quarters(store, Unit(first_frame, DAY_FRAMES, shard))
-    return sorted(unit for unit in units if unit.first_frame > frame)
+    return sorted(unit for unit in units if is_unit_after(store, unit, frame))
+
+
+def is_unit_after(store: Store, unit: Unit, frame: int) -> bool:
+    """Return whether unit starts after frame, or has outcomes that clock errors cannot explain."""
+    if unit.first_frame > frame:
+        return True
+    first_frame = frame + _CLOCK_MARGIN_FRAMES
+    coverage = read_coverage(store, unit) if unit.stop_frame > first_frame else None
+    return coverage is not None and bool(
+        mark_frames(coverage, unit)[0][first_frame - unit.first_frame :].any()
+    )
 
 
 def supersede_units(store: Store, units: Sequence[Unit], site_frame: int) -> None:

@@ -6,7 +6,7 @@ from http import HTTPStatus
 from typing import Any, Final, Protocol, TypeVar
 
 from polefuse.archive.layout import FRAME_MS, MINUTE_FRAMES, require_site
-from polefuse.archive.retention import list_units_after, supersede_units
+from polefuse.archive.retention import is_unit_after, list_units_after, supersede_units
 from polefuse.archive.retries import SITE_ERRORS, Retrier
 from polefuse.archive.shard_reader import ShardReader, SiteView
 from polefuse.archive.store import StoreError
@@ -96,7 +96,10 @@ class ShardFollower:
         # Only a time from after the listing proves that no other archiver has just written a unit.
         if not units or (frame := await self._reader.refresh_shard()) is None:
             return
-        if units := [unit for unit in units if unit.first_frame > frame]:
+        units = await self._call_in_thread(
+            lambda: [unit for unit in units if is_unit_after(store, unit, frame)]
+        )
+        if units:
             start_ms, stop_ms = units[0].first_frame * FRAME_MS, units[-1].stop_frame * FRAME_MS
             log_warning("archive_ahead_of_site", shard=shard, start_ms=start_ms, stop_ms=stop_ms)
             await self._call_in_thread(supersede_units, store, units, frame)
