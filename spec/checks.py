@@ -55,8 +55,9 @@ _LATE_EPOCH = "FRAMES=5 START=4"
 _REPEATED_EPOCH = "FRAMES=4 START=1 REPEAT=5"
 _ENDED_EPOCH = "FRAMES=4 START=1 REPEAT=4 LATER_REVISION=3"
 _ROLLBACKS = "BALLOTS=2 ROLLBACKS=3"
-_NEAR_MEMBERS = "BALLOTS=3 ROLLBACKS=1 NEAR_MEMBERS"
-_ANY_DISTANCE = "BALLOTS=2 ROLLBACKS=3 ANY_DISTANCE"
+_HELD_VOTES = "BALLOTS=3 ROLLBACKS=1 HELD_VOTES"
+_ANY_ORDER = "BALLOTS=2 ROLLBACKS=3 ANY_ORDER RECEIPTS"
+_PROOF_EXCHANGE = "BALLOTS=2 ROLLBACKS=1 ANY_ORDER RECEIPTS PROOF_EXCHANGE"
 _THREE_BALLOT_ROLLBACKS = "BALLOTS=3 ROLLBACKS=1"
 
 _EXHAUSTIVE_CHECKS = [
@@ -87,8 +88,9 @@ _EXHAUSTIVE_CHECKS = [
     Check("witnesses", "two_ballots", _ROLLBACKS),
     Check("witnesses", "three_ballots", _THREE_BALLOT_ROLLBACKS),
     Check("witnesses", "two_rollbacks", "BALLOTS=3 ROLLBACKS=2 RESTARTS=0"),
-    Check("witnesses", "near_members", _NEAR_MEMBERS),
-    Check("witnesses", "any_distance", _ANY_DISTANCE),
+    Check("witnesses", "held_votes", _HELD_VOTES),
+    Check("witnesses", "any_order", _ANY_ORDER),
+    Check("witnesses", "proof_exchange", _PROOF_EXCHANGE),
     Check("settings", "late_epoch", _LATE_EPOCH),
     Check("settings", "repeated_epoch", _REPEATED_EPOCH),
     Check("settings", "ended_epoch", _ENDED_EPOCH),
@@ -211,9 +213,9 @@ _REMOVAL_CHECKS = [
         "two_witnesses promise_of_this_process proposer_accepts_first",
     ),
     *_remove_each(
-        "witnesses", _NEAR_MEMBERS, "saved_result", "proposer_writes_last repeated_phase_2"
+        "witnesses", _PROOF_EXCHANGE, "saved_result", "two_proofs shared_proof proof_retention"
     ),
-    *_remove_each("witnesses", _ANY_DISTANCE, "one_result", "proof_by_witness"),
+    *_remove_each("witnesses", _ANY_ORDER, "one_result", "proof_by_witness"),
     *_remove_each("witnesses", _THREE_BALLOT_ROLLBACKS, "one_result", "witnessed_ballots"),
     *_remove_each(
         "witnesses", "BALLOTS=2 ROLLBACKS=0", "saved_result", "proven_values fence_covers_start"

@@ -4,9 +4,11 @@
  *
  * A round with ballot b has the proposer b % 3 and, if it is free to choose, the value b + 1.
  * Ballot 0 is the owner's. All messages stay deliverable. ROLLBACKS bounds the returns to snapshots.
- * With NEAR_MEMBERS, a proposer that is a witness holds its vote in memory until a peer has voted.
- * With ANY_DISTANCE, it may. In both, a proposer that has not accepted its value as a witness repeats
- * phase 2 before it delivers the value. Every step is optional, which covers a failing disk.
+ * With HELD_VOTES, a proposer that is a witness holds its vote in memory until a peer has voted.
+ * With ANY_ORDER, it may. In both, a value is served only once two members have saved a proof, if
+ * necessary in a repeated phase 2. With PROOF_EXCHANGE, a member may also copy another's proof.
+ * With RECEIPTS, a peer's acceptance in memory also releases the held vote.
+ * Every step is optional, which covers a failing disk.
  */
 #include "common.pml"
 
@@ -16,12 +18,14 @@
 
 mtype = { /* safeguards */
     two_witnesses, witnessed_ballots, promise_of_this_process, proposer_accepts_first,
-    proven_values, fence_covers_start, proposer_writes_last, proof_by_witness, repeated_phase_2
+    proven_values, fence_covers_start, proof_by_witness, two_proofs, shared_proof,
+    proof_retention
 };
 mtype = { /* goals */ lost_after_rollback, value_of_one_disk };
 
-/* Ballots are stored plus 1. ballots is a bit set: AcceptRecord.witnessed_ballots. */
-typedef Disk { byte promised; byte accepted; byte value; byte ballots; bool is_proven };
+/* Ballots are stored plus 1. ballots is a bit set: AcceptRecord.witnessed_ballots.
+ * proof is the value of a record with has_proven_result. */
+typedef Disk { byte promised; byte accepted; byte value; byte ballots; byte proof };
 
 typedef Round {
     byte value;                 /* NONE during phase 1 */
@@ -31,7 +35,8 @@ typedef Round {
     byte voted_nodes;
     byte unfenced_nodes;
     bool is_witnessed;          /* Accept.is_witnessed */
-    byte proof_nodes;           /* those that have answered Accept.is_decided */
+    byte proof_nodes;           /* those that have answered with Accepted.is_proven */
+    bool has_receipt;           /* Another witness has accepted it in memory. */
     bool has_ended;             /* Phase 1 has ended, or its proposer has restarted. */
     Disk promises[3]
 };
@@ -39,10 +44,11 @@ typedef Round {
 Disk disks[3], snapshots[3];
 Round rounds[BALLOTS];
 Disk written[3];                /* of held_nodes, whose disks[] are only in memory */
-byte held_nodes, restarted_nodes, snapshot_nodes, rollback_count;
+byte held_nodes, restarted_nodes, snapshot_nodes, sender_nodes, rollback_count;
 byte result;                    /* the value other than LOST that is decided or proven */
 bool is_decided, is_lost;
-bool is_delivered;              /* by two witnesses, or after a repeated phase 2 */
+bool is_delivered;              /* A replica has learned it from a round. */
+bool is_shared;                 /* ProofExchange has made it readable. */
 
 #define disk disks[node]
 #define round rounds[ballot]
@@ -51,11 +57,11 @@ bool is_delivered;              /* by two witnesses, or after a repeated phase 2
 #define IS_QUORUM(nodes, unfenced) (nodes == ALL_NODES || HAS_TWO_NODES(unfenced))
 #define IS_UNFENCED(node) (IS_WITNESS(node) || !HAS(fence_covers_start))
 
-#ifdef NEAR_MEMBERS
-#define MAY_HOLD (IS_WITNESS(node) && HAS(proposer_writes_last))
+#ifdef HELD_VOTES
+#define MAY_HOLD (IS_WITNESS(node))
 #define MUST_HOLD MAY_HOLD
-#elif defined(ANY_DISTANCE)
-#define MAY_HOLD IS_WITNESS(node)
+#elif defined(ANY_ORDER)
+#define MAY_HOLD (IS_WITNESS(node))
 #define MUST_HOLD false
 #else
 #define MAY_HOLD false
@@ -68,11 +74,11 @@ inline copy_disk(to, from) {
     to.accepted = from.accepted;
     to.value = from.value;
     to.ballots = from.ballots;
-    to.is_proven = from.is_proven
+    to.proof = from.proof
 }
 
 inline clear_disk(to) {
-    to.promised = 0; to.accepted = 0; to.value = 0; to.ballots = 0; to.is_proven = false
+    to.promised = 0; to.accepted = 0; to.value = 0; to.ballots = 0; to.proof = NONE
 }
 
 /* State that can have no further effect is reset. */
@@ -97,7 +103,9 @@ inline finish_step() {
         :: else
         fi;
         rounds[b].current_nodes = rounds[b].current_nodes & restarted_nodes
-    }
+    };
+    CHECK(saved_result, rollback_count > 1 || !(is_delivered || is_shared)
+        || disks[A].proof || disks[B].proof || disks[C].proof)
 }
 
 inline serve_value(served) {
@@ -131,7 +139,7 @@ inline restart_process() {
 
 inline accept_in_memory() {
     if
-    :: disk.value != round.value -> disk.ballots = 0; disk.is_proven = false
+    :: disk.value != round.value -> disk.ballots = 0; disk.proof = disk.proof * HAS(proof_retention)
     :: else
     fi;
     disk.promised = ballot + 1;
@@ -142,17 +150,32 @@ inline accept_in_memory() {
 
 /* The other witness of the ballot is its proposer, or the voter for which a held vote has waited. */
 #define HAS_OTHER_WITNESS (node != PROPOSER -> round.is_witnessed \
-    : IS_HELD && ((round.unfenced_nodes & ~BIT(node)) || !HAS(proof_by_witness)))
+    : IS_HELD && ((round.unfenced_nodes & ~BIT(node)) || round.has_receipt || !HAS(proof_by_witness)))
+
+/* proofs.has_enough_proofs */
+inline count_proof() {
+#if defined(HELD_VOTES) || defined(ANY_ORDER)
+    round.proof_nodes = round.proof_nodes | (BIT(node) * (disk.proof == round.value));
+    if
+    :: (round.value != LOST && IS_QUORUM(round.voted_nodes, round.unfenced_nodes)
+        && (HAS_TWO_NODES(round.proof_nodes) || !HAS(two_proofs))) ->
+        round.proof_nodes = ALL_NODES;
+        is_delivered = true
+    :: else
+    fi;
+#endif
+    CHECK(saved_result, rollback_count > 1 || !(is_delivered && is_lost))
+}
 
 inline accept_value() {
     accept_in_memory();
-    disk.is_proven = (disk.is_proven
-        || (HAS_OTHER_WITNESS && (IS_WITNESS(node) || !HAS(witnessed_ballots))));
-    end_hold();
     if
-    :: disk.is_proven -> serve_value(disk.value) /* Acceptor.list_recoverable_spans */
+    :: round.value != LOST && HAS_OTHER_WITNESS && (IS_WITNESS(node) || !HAS(witnessed_ballots)) ->
+        disk.proof = round.value;
+        serve_value(disk.proof)
     :: else
     fi;
+    end_hold();
     round.voted_nodes = round.voted_nodes | BIT(node);
     round.unfenced_nodes = round.unfenced_nodes | (BIT(node) * IS_UNFENCED(node));
     if
@@ -161,14 +184,10 @@ inline accept_value() {
         serve_value(round.value);
         is_decided = is_decided || round.value != LOST;
         is_lost = is_lost || round.value == LOST;
-        CHECK(saved_result, rollback_count || !(is_decided && is_lost));
-#ifdef NEAR_MEMBERS
-        is_delivered = is_delivered || (round.value != LOST
-            && (round.is_witnessed || !HAS(repeated_phase_2)) && HAS_TWO_NODES(round.unfenced_nodes));
-        CHECK(saved_result, rollback_count > 1 || !(is_delivered && is_lost))
-#endif
+        CHECK(saved_result, rollback_count || !(is_decided && is_lost))
     :: else
-    fi
+    fi;
+    count_proof()
 }
 
 /* value_selection.select_values. f becomes the highest value, and g the highest other than LOST. */
@@ -188,8 +207,14 @@ inline select_value() {
     for (n : A .. C) {
         if
         :: g != NONE && round.promises[n].value == g ->
-            answer = answer || round.promises[n].is_proven || (count & round.promises[n].ballots);
+            answer = answer || (count & round.promises[n].ballots);
             count = count | round.promises[n].ballots
+        :: else
+        fi
+    };
+    for (n : A .. C) {
+        if
+        :: round.promises[n].proof -> g = round.promises[n].proof; answer = true
         :: else
         fi
     };
@@ -260,29 +285,32 @@ proctype voter(byte node, ballot) {
     :: STEP(
         /* Proposer.receive_accepted releases a held vote once that completes a quorum. */
         round.value != NONE && MAY_ACCEPT && (node != PROPOSER || !MUST_HOLD
-            || (IS_HELD && IS_QUORUM((round.voted_nodes | BIT(node)),
+            || (IS_HELD && round.has_receipt) || (IS_HELD && IS_QUORUM((round.voted_nodes | BIT(node)),
                 (round.unfenced_nodes | BIT(node))))) ->
         printf("%c accepts ballot %d\n", NAME(node), ballot);
         accept_value()
     )
-#if defined(NEAR_MEMBERS) || defined(ANY_DISTANCE)
+#ifdef RECEIPTS
     :: STEP(
-        /* Proposer._request_proofs. Every quorum has at least two members. */
-        round.voted_nodes == ALL_NODES && round.value != LOST && !round.is_witnessed && MAY_ACCEPT
-        && !IS_HELD && round.proof_nodes != ALL_NODES ->
+        /* Acceptor.receive_accept sends a Receipt before its write, which a restart can lose. */
+        (round.is_witnessed && node != PROPOSER && MAY_ACCEPT && !round.has_receipt && !IS_HELD
+        && IS_WITNESS(node)) ->
+        printf("%c accepts ballot %d in memory\n", NAME(node), ballot);
+        copy_disk(written[node], disk);
+        held_nodes = held_nodes | BIT(node);
+        accept_in_memory();
+        round.has_receipt = true
+    )
+#endif
+#if defined(HELD_VOTES) || defined(ANY_ORDER)
+    :: STEP(
+        /* Proposer._request_proofs */
+        (round.voted_nodes == ALL_NODES && round.value != LOST && MAY_ACCEPT && !IS_HELD
+        && !(round.proof_nodes & BIT(node))) ->
         printf("%c records that ballot %d has decided\n", NAME(node), ballot);
         accept_in_memory();
-        disk.is_proven = true;
-        round.proof_nodes = round.proof_nodes | BIT(node);
-        if
-        :: HAS_TWO_NODES(round.proof_nodes) ->
-            round.proof_nodes = ALL_NODES;
-#ifdef NEAR_MEMBERS
-            is_delivered = true;
-            CHECK(saved_result, rollback_count > 1 || !is_lost)
-#endif
-        :: else
-        fi
+        disk.proof = round.value;
+        count_proof()
     )
 #endif
     od
@@ -290,6 +318,21 @@ proctype voter(byte node, ballot) {
 
 proctype machine(byte node) {
     do
+#ifdef PROOF_EXCHANGE
+    :: STEP(
+        /* ProofExchange. The sender may have been rolled back since it sent its proof. */
+        disk.proof && !IS_HELD && !(sender_nodes & BIT(node)) ->
+        printf("%c sends its proof\n", NAME(node));
+        sender_nodes = sender_nodes | BIT(node);
+        is_shared = is_shared || !HAS(shared_proof)
+    )
+    :: STEP(
+        (sender_nodes & ~BIT(node)) && !IS_HELD ->
+        printf("%c saves a peer's proof\n", NAME(node));
+        disk.proof = result;
+        is_shared = true
+    )
+#endif
     :: STEP(MAY_RESTART; printf("%c restarts\n", NAME(node)); restart_process())
     :: STEP(
         rollback_count < ROLLBACKS && !(snapshot_nodes & BIT(node))

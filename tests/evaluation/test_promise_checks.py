@@ -36,7 +36,6 @@ def build_rows():
             "sector_frames": {
                 "budget_bytes": 250,
                 "multiple_faults": False,
-                "may_be_lost": False,
                 "expires_ns": 2 * end_ns,
             },
             "grants": {
@@ -154,19 +153,12 @@ def test_result_needs_an_upload_within_three_frames(blind_frame_count, expected)
     assert evaluate_rows(rows).promises["P7"] is expected
 
 
-@pytest.mark.parametrize(
-    ("may_be_lost", "http_status", "is_exempt"),
-    [(True, 410, True), (True, 404, False), (False, 410, False)],
-)
-def test_only_the_last_results_before_a_lost_disk_may_read_as_lost(
-    may_be_lost, http_status, is_exempt
-):
+@pytest.mark.parametrize("http_status", [404, 410])
+def test_delivered_result_may_not_read_as_missing_even_after_multiple_faults(http_status):
     rows = build_rows()
-    rows["sector_frames"][ROW] |= {"multiple_faults": True, "may_be_lost": may_be_lost}
+    rows["sector_frames"][ROW]["multiple_faults"] = True
     rows["rereads"][ROW]["http_status"] = http_status
-    report = evaluate_rows(rows)
-    assert (report.promises["P3"], report.lost_count) == (is_exempt, is_exempt)
-    assert ("Exempt from P3" in str(describe_report(report))) == is_exempt
+    assert not evaluate_rows(rows).promises["P3"]
 
 
 def test_late_result_earns_no_accuracy_even_where_p1_does_not_apply():
@@ -272,13 +264,3 @@ def test_incident_of_an_added_sector_is_timed_from_the_start_of_the_run():
         for tables in (rows, later_rows)
     ]
     assert [incident.start_s for incident in build_report(summaries).incidents] == [30.5, 30.5]
-
-
-@pytest.mark.parametrize(("delay_ms", "is_exempt"), [(0, False), (30, False), (40, True)])
-def test_result_before_the_last_may_read_as_lost_only_if_both_were_in_flight(delay_ms, is_exempt):
-    rows = build_rows()
-    for row in (ROW, ROW + 1):
-        rows["sector_frames"][row] |= {"multiple_faults": True, "may_be_lost": True}
-    rows["deliveries"][ROW]["received_ns"] += delay_ms * MS
-    rows["rereads"][ROW]["http_status"] = 410
-    assert evaluate_rows(rows).promises["P3"] == is_exempt

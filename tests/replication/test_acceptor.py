@@ -114,8 +114,8 @@ def test_peer_vote_counts_only_if_unfenced_recent_and_not_superseded(
     group.now_ns += delay_ns
     frame, ballot = group.now_ns // FRAME_PERIOD_NS, Ballot(0, 1, 5)
     span, checksum = Span(frame, frame + 1, Value(b"x")), group.summary.epoch_checksum
-    group.send_message(1, messages.Accepted(ballot, frame, weight, 5))
-    group.send_message(1, messages.Accept(1, ballot, span, (0, 1), 1, checksum))
+    group.send_message(1, messages.Accepted(ballot, frame, weight, 5, is_proven=True))
+    group.send_message(1, messages.Accept(1, ballot, span, (0, 1), 1, checksum, is_witnessed=True))
     assert bool(group.decisions) == is_decided
 
 
@@ -180,7 +180,7 @@ def test_vote_counts_only_until_the_round_times_out(group, delay_ns, is_decided)
     group.announce_value(FRAME - PLAN_LEAD_FRAMES, Value(b"x", next_owner=IDENTITY))
     group.replica.propose_outcome(group.now, FRAME, b"y", b"", IDENTITY)
     accepted = messages.Accepted(
-        group.collect_messages(messages.Accept)[0].ballot, FRAME, UNFENCED_WEIGHT
+        group.collect_messages(messages.Accept)[0].ballot, FRAME, UNFENCED_WEIGHT, is_proven=True
     )
     group.now_ns += delay_ns
     group.send_message(1, accepted)

@@ -4,6 +4,7 @@ import pytest
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.consensus import value_selection
+from polefuse.replication.consensus.proofs import ProofExchange
 from polefuse.replication.consensus.proposer import Proposer
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.membership.epochs import EpochList
@@ -99,8 +100,8 @@ PLANTED_FAULTS = {
         AccidentKind.FILE_COPY,
         PlantedFault(
             value_selection.select_values,
-            "if result and",
-            "if False and",
+            "    yield Selection(frame, part_stop, value)",
+            "    yield Selection(frame, part_stop, Value(LOST_OUTCOME) if is_uncertain else value)",
             "check_losses",
             first_index=66,
         ),
@@ -213,6 +214,8 @@ def test_planted_fault_is_found(name, monkeypatch):
     fault.apply(monkeypatch)
     if kind is AccidentKind.FOREIGN_HISTORY:  # The epochs' checksum would hide the fault.
         monkeypatch.setattr(EpochList, "includes_epochs", lambda *_: True)
+    if fault.checker == "check_losses":  # The remaining proofs would replace the loss.
+        monkeypatch.setattr(ProofExchange, "send_proofs", lambda _: None)
     seeds = list_seeds(kind, 200)[fault.first_index :]
     results = (check_seed(seed, ScheduleKind.ACCIDENT)[0] for seed in seeds)
     assert any(fault.checker in violations for violations in results)
@@ -232,7 +235,7 @@ def test_results_of_three_replacement_disks_are_not_decided_again_without_host_r
 
 
 def play_rollback_behind_a_takeover():
-    """Only a distant owner's losing proposals outlast the rollback of both its peers."""
+    """Only an owner's losing proposals outlast the rollback of both its peers."""
     starts = tuple(build_fault(7, 1, FaultKind.CRASH, node) for node in INITIAL_MEMBERS)
     faults = (*starts, build_fault(6, 2, FaultKind.ISOLATE, 0))
     schedule = Schedule(1, faults, is_single_fault=False, link_delay_ns=DISTANT_LINK_DELAY_NS)
@@ -243,6 +246,9 @@ def play_rollback_behind_a_takeover():
 
 
 def test_adoption_of_a_lone_vote_without_witnesses_is_found(monkeypatch):
+    # The owner writes its vote first, as a fenced one does, and as distant ones did in 0.4.0.
+    first_write = PlantedFault(Proposer._accept_locally, "not may_hold", "True", "")
+    first_write.apply(monkeypatch, keeps_assertions=True)
     assert play_rollback_behind_a_takeover() == {}
     fault = PlantedFault(value_selection._is_proven, ">= quorum_size", ">= 0", "check_agreement")
     fault.apply(monkeypatch)

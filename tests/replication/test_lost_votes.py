@@ -295,7 +295,7 @@ def test_power_failure_loses_no_result_unless_only_a_distant_proposer_has_it(
         assert read_frame(cluster, frame % len(NODES), frame).outcomes == [outcome]
 
 
-def test_last_result_returns_with_a_volume_that_was_not_mounted_after_a_power_failure():
+def test_last_result_outlives_a_volume_that_was_not_mounted_after_a_power_failure():
     # Without node 1, only node 2 votes for the distant owner.
     isolation = build_fault(7.5, 1, FaultKind.ISOLATE, 1)
     faults = isolation, *build_restart(8.05), build_fault(20, 1, FaultKind.CRASH, 2)
@@ -305,7 +305,7 @@ def test_last_result_returns_with_a_volume_that_was_not_mounted_after_a_power_fa
     assert cluster.environment.trace.sync_times_ns[outcome].keys() == {0, 2}
     original, cluster.disks[2] = cluster.disks[2], ObservedDisk(cluster.environment, 2)
     run_until(cluster, 19)
-    assert read_frame(cluster, 0, frame).status is ReadStatus.LOST
+    assert read_frame(cluster, 0, frame).outcomes == [outcome]
     run_until(cluster, 20.5)
     cluster.disks[2] = original
     run_until(cluster, 27)

@@ -164,13 +164,13 @@ def test_standby_that_learned_frames_late_does_not_shorten_the_wait_for_a_delay_
     assert all(list_fused_poles([item]) for item in cluster.run_frames(8))
 
 
-def test_last_of_three_distant_members_stays_the_standby_through_a_delay_spike(monkeypatch):
+def test_second_of_three_distant_members_stays_the_standby_through_a_delay_spike(monkeypatch):
     cluster = start_distant_cluster(monkeypatch, 60)
-    primary, _, last = cluster.settings.members
+    primary, second, _ = cluster.settings.members
     cluster.filter_uplink = lambda _: 90 * MILLISECOND_NS
     for _ in range(6):
         cluster.run_frames(1)
-        assert cluster.get_status().receivers == (primary, last)
+        assert cluster.get_status().receivers == (primary, second)
 
 
 def test_owner_whose_messages_become_slow_loses_the_sector_within_5_s():

@@ -29,6 +29,7 @@ QUICK_IDENTIFIERS = [
     "losses/without_uncertain_frames",
     "witnesses/power_failures",
     "witnesses/without_two_witnesses",
+    "witnesses/without_two_proofs",
     "settings/without_pause_after_late_epoch",
     "handoff/restore",
     "handoff/without_abandon_after_handoff",

@@ -89,8 +89,8 @@ NAME | One row per
   result with impaired poles or `is_incomplete`.
 - `areas`, `baseline_objects`: Corner of a scored polygon; object of a baseline. Only the replay of
   a recording has them.
-- `poles`, `sector_frames`, `generator_lag`, `servers`: Pole; budget and fault state of a frame, and
-  whether it may be lost, which the report counts in `lost_count`; lag sample; node.
+- `poles`, `sector_frames`, `generator_lag`, `servers`: Pole; budget and fault state of a frame; lag
+  sample; node.
 
 `summaries/` holds a small file per sector. A sector without records is read from there, so machines
 need to exchange only those files. If DIR has neither records nor summaries, `polefuse report`

@@ -1,13 +1,12 @@
 """Checks of P1, P2, P3 and P7 against what subscribers received."""
 
-import itertools
 from collections import Counter
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import DEADLINE_NS, EVIDENCE_WINDOW_FRAMES, MILLISECOND_NS
+from polefuse.constants import DEADLINE_NS, EVIDENCE_WINDOW_FRAMES
 from polefuse.evaluation.columns import (
     NEVER_NS,
     Columns,
@@ -21,7 +20,6 @@ from polefuse.evaluation.reading import SectorRecords
 from polefuse.evaluation.violations import ViolationLog
 
 _HTTP_OK, _HTTP_NOT_FOUND, _HTTP_GONE = 200, 404, 410
-_MAX_ROUND_TRIP_NS = 65 * MILLISECOND_NS
 NOT_REREAD_DESCRIPTION = "a delivered outcome was not reread after the last frame"
 
 
@@ -31,7 +29,6 @@ class Outcomes(NamedTuple):
     is_expected: Mask
     is_stalled: Mask
     has_multiple_faults: Mask
-    may_be_lost: Mask
     capture_ns: Integers
     expires_ns: Integers
     received_ns: Integers
@@ -82,7 +79,6 @@ def collect_outcomes(records: SectorRecords, deliveries: Columns) -> Outcomes:
         is_expected=scatter_values(frames["result"], True, count),
         is_stalled=scatter_values(frames["result"], frames["subscriber_stalled"], count),
         has_multiple_faults=broadcast_column("multiple_faults"),
-        may_be_lost=broadcast_column("may_be_lost").astype(bool),
         capture_ns=scatter_values(frames["result"], frames["capture_ns"], count),
         expires_ns=broadcast_column("expires_ns"),
         received_ns=received_ns,
@@ -112,11 +108,8 @@ def check_deliveries(outcomes: Outcomes, deliveries: Columns, log: ViolationLog)
     log.add_results("P7", "an abstain has no reason", results[~is_result & ~has_reason])
 
 
-def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> int:
-    """Check P3, and P2 for outcomes that were reread without having been delivered.
-
-    Return the number of delivered outcomes that read as lost where P3 does not apply.
-    """
+def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> None:
+    """Check P3, and P2 for outcomes that were reread without having been delivered."""
     count = len(outcomes.digests)
     found = select_rows(rereads, rereads["http_status"] == _HTTP_OK)
     results = found["result"]
@@ -131,10 +124,7 @@ def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> in
         (rereads["http_status"] == _HTTP_GONE) & (requested_ns < outcomes.expires_ns[results])
     )
     is_denied &= requested_ns > outcomes.received_ns[results]
-    is_exempt = is_denied & (rereads["http_status"] == _HTTP_GONE) & _mark_last(outcomes)[results]
-    log.add_results(
-        "P3", "a replica called a delivered outcome missing", results[is_denied & ~is_exempt]
-    )
+    log.add_results("P3", "a replica called a delivered outcome missing", results[is_denied])
 
     last_result = outcomes.capture_ns.argmax()
     if not outcomes.has_multiple_faults[last_result]:
@@ -146,24 +136,6 @@ def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> in
             NOT_REREAD_DESCRIPTION,
             np.flatnonzero(outcomes.is_received & ~is_reread),
         )
-    return len(np.unique(results[is_exempt]))
-
-
-def _mark_last(outcomes: Outcomes) -> Mask:
-    """Mark those of may_be_lost that were received within a round trip of the last of them."""
-    is_candidate, capture_ns = outcomes.may_be_lost & outcomes.is_received, outcomes.capture_ns
-    # A frame is saved as a whole, so its first receipt counts.
-    receipts_ns = {
-        key: outcomes.received_ns[is_candidate & (capture_ns == key)].min()
-        for key in np.unique(capture_ns[is_candidate])
-    }
-    earlier_captures_ns = [
-        first
-        for first, later in itertools.combinations(receipts_ns, 2)
-        if later - first <= DEADLINE_NS
-        and receipts_ns[later] - receipts_ns[first] > _MAX_ROUND_TRIP_NS
-    ]
-    return is_candidate & ~np.isin(capture_ns, earlier_captures_ns)
 
 
 def check_evidence(records: SectorRecords, outcomes: Outcomes, log: ViolationLog) -> None:

@@ -75,13 +75,11 @@ _COLUMN_TYPES = {
     "truth_hazards": _HAZARD,
     "poles": {"sector": pa.int32(), "pole": pa.int32(), "intersection": pa.int32()},
     # multiple_faults: two or more of the sector's replicas were faulty or still recovering.
-    # may_be_lost: captured just before distant replicas stopped, of which one lost its disk.
     # expires_ns: when the site's retention period ends for the frame.
     "sector_frames": _SECTOR_KEY
     | {
         "budget_bytes": pa.int64(),
         "multiple_faults": pa.bool_(),
-        "may_be_lost": pa.bool_(),
         "expires_ns": pa.int64(),
     },
     # The most that component ("poles", "radio" or "subscribers") was behind schedule in a frame.

@@ -84,7 +84,6 @@ class Report(Accuracy):
     subscriber_stalled_count: int
     multiple_fault_count: int  # expected results that P1 does not cover
     reread_count: int
-    lost_count: int  # delivered results that read as lost, where P3 does not apply
     abstain_counts: dict[str, int]
     abstain_rates: dict[str, float]
     longest_gap_frames: int
@@ -250,7 +249,6 @@ def build_report(summaries: Sequence[SectorSummary], servers: Sequence[ServerUsa
         subscriber_stalled_count=counts["subscriber_stalled"],
         multiple_fault_count=counts["multiple_faults"],
         reread_count=counts["reread"],
-        lost_count=counts["lost"],
         abstain_counts=abstain_counts,
         abstain_rates={reason: count / expected_count for reason, count in abstain_counts.items()},
         longest_gap_frames=max(sector.longest_gap_frames for sector in sectors),

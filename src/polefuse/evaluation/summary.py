@@ -119,7 +119,7 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
     deliveries, rereads = records.read_columns("deliveries"), records.read_columns("rereads")
     outcomes = collect_outcomes(records, deliveries)
     check_deliveries(outcomes, deliveries, log)
-    lost_count = check_rereads(outcomes, rereads, log)
+    check_rereads(outcomes, rereads, log)
     check_evidence(records, outcomes, log)
 
     score_counts = allocate_counts(len(records.intersection_ids))
@@ -156,7 +156,6 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
             "subscriber_stalled": int(outcomes.is_stalled.sum()),
             "multiple_faults": int((outcomes.is_expected & outcomes.has_multiple_faults).sum()),
             "reread": len(rereads["frame"]),
-            "lost": lost_count,
         },
         abstain_counts=outcomes.count_abstains(),
         byte_counts=dict(byte_counts),

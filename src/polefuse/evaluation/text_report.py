@@ -105,10 +105,6 @@ def _describe_delivery(report: Report) -> dict[str, str]:
         "Latency": _format_percentiles(report.latency_ms),
         "Rereads": f"{report.reread_count:,}",
     }
-    if report.lost_count:
-        lines["Exempt from P3"] = (
-            f"{report.lost_count:,} lost, since several replicas stopped and one lost its disk"
-        )
     if report.subscriber_stalled_count or report.multiple_fault_count:
         lines["Exempt from P1"] = (
             f"{report.subscriber_stalled_count:,} with a stalled subscriber, "

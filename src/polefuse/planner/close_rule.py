@@ -16,7 +16,7 @@ from polefuse.planner.value import Record, Records
 POLL_INTERVAL_NS: Final = 10 * MILLISECOND_NS
 LATEST_BATCH_NS: Final = LATEST_CLOSE_NS - POLL_INTERVAL_NS // 2
 # A frame may always wait this long, because hardly any upload arrives earlier.
-MIN_LAST_BATCH_NS: Final = 40 * MILLISECOND_NS
+MIN_LAST_BATCH_NS: Final = 25 * MILLISECOND_NS
 INITIAL_DELAY_NS: Final = 30 * MILLISECOND_NS  # assumed until a datagram has arrived
 # Each millisecond of waiting must bring this fraction of the datagrams.
 WAIT_COST_PER_MS: Final = 0.005

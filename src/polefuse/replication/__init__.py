@@ -2,8 +2,8 @@
 
 Each sector has three replicas, and each frame of a sector has one write-once register:
 single-decree Paxos over those replicas. The register of frame `f` holds the outcome of `f`, and the
-plan and the owner of `f + 3`. Results and grants are sent only from a decided value, and a value is
-decided only once two nodes have fsynced it. There is no election and no lease.
+plan and the owner of `f + 3`. Results and grants are sent only from a decided value, and no replica
+learns a value before two members have fsynced a proof of it. There is no election and no lease.
 
 `Replica` is a state machine without I/O, and `Storage` executes its disk requests. `Acceptor`,
 `Proposer` and `CommitReceiver` keep a frame to one value, whenever they are asked. `FrameTiming`

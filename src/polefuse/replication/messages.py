@@ -38,7 +38,7 @@ class Promise(_Message, frozen=True, tag=2):
     witness_frame: int = 0  # It reports all its votes on this frame and later ones.
 
 
-class Accept(_Message, frozen=True, tag=20):
+class Accept(_Message, frozen=True, tag=28):
     """Phase 2 for span. Votes go to the proposer and to learners, which were asked first."""
 
     revision: int
@@ -52,9 +52,10 @@ class Accept(_Message, frozen=True, tag=20):
     promised_incarnations: tuple[int, ...] = ()  # of the promises of phase 1
     is_witnessed: bool = False  # The proposer is a witness of span, and has accepted it.
     is_decided: bool = False  # A quorum has accepted this ballot, and must now record a proof.
+    needs_receipt: bool = False  # The proposer writes its vote on a Receipt.
 
 
-class Accepted(_Message, frozen=True, tag=21):
+class Accepted(_Message, frozen=True, tag=25):
     """A durable vote for an Accept."""
 
     ballot: Ballot
@@ -62,7 +63,28 @@ class Accepted(_Message, frozen=True, tag=21):
     weight: int
     incarnation: int = 0  # of the voter
     losses: LossRecord = NO_LOSSES  # of the disk that holds the vote
-    is_decided: bool = False  # of the Accept
+    is_proven: bool = False  # of the voter's AcceptRecord
+
+
+class Receipt(_Message, frozen=True, tag=29):
+    """An unfenced witness has accepted an Accept in memory, and is writing its proof."""
+
+    ballot: Ballot
+    start: int
+
+
+class Proof(_Message, frozen=True, tag=26):
+    """The sender has a durable proof of past frames, and asks the receiver to save it too."""
+
+    record: AcceptRecord
+
+
+class ProofSaved(_Message, frozen=True, tag=27):
+    """The sender and the receiver of a Proof for [start, stop), which both have it durably."""
+
+    start: int
+    stop: int
+    nodes: tuple[int, int]
 
 
 class Reject(_Message, frozen=True, tag=5):
@@ -119,7 +141,7 @@ class HistoryRequest(_Message, frozen=True, tag=18):
     start: int
     stop: int
     max_bytes: int
-    accepts_proof: bool = False  # A vote that proves the outcome of start may answer.
+    accepts_proof: bool = False  # An outcome of start that two members have proofs of may answer.
 
 
 class HistoryReply(_Message, frozen=True, tag=12):
@@ -205,6 +227,9 @@ Message = (
     | Promise
     | Accept
     | Accepted
+    | Receipt
+    | Proof
+    | ProofSaved
     | Reject
     | Decided
     | DecisionRequest

@@ -2,10 +2,21 @@
 
 from collections import deque
 from collections.abc import Iterable
+from typing import Final
 
 from polefuse.replication.interface import Effects, PeerMessage
 from polefuse.replication.membership.epochs import EpochList
-from polefuse.replication.messages import Accept, Accepted, Bundle, Decided, Message, encode_message
+from polefuse.replication.messages import (
+    Accept,
+    Accepted,
+    Bundle,
+    Decided,
+    Message,
+    Receipt,
+    encode_message,
+)
+
+_BUNDLED_TYPES: Final = (Accept, Accepted, Receipt, Decided)
 
 
 class Outbox:
@@ -32,7 +43,7 @@ class Outbox:
     def _add_payload(self, node: int, kind: type, payload: bytes, is_bulk: bool) -> None:
         """Shed frames are proposed together, and share each message of their rounds."""
         messages, latest = self.effects.messages, self._latest.get(node)
-        if latest and latest[0] is kind and kind in (Accept, Accepted, Decided) and not is_bulk:
+        if latest and latest[0] is kind and kind in _BUNDLED_TYPES and not is_bulk:
             _, index, payloads = latest
             payloads.append(payload)
             bundle = encode_message(Bundle(payloads), self._epochs.history_id)

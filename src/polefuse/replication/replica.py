@@ -81,6 +81,9 @@ class Replica(ReplicaQueries):
             messages.Promise: self._receive_promise,
             messages.Accept: self._receive_accept,
             messages.Accepted: self._receive_accepted,
+            messages.Receipt: self._proposer.receive_receipt,
+            messages.Proof: self._proofs.receive_proof,
+            messages.ProofSaved: self._proofs.receive_saved,
             messages.Reject: self._receive_reject,
             messages.Decided: self._commits.receive_decided,
             messages.DecisionRequest: self._learner.receive_decision_request,
@@ -306,6 +309,7 @@ class Replica(ReplicaQueries):
             self._timeline.clock.anchor_clock(self._timeline.now)
         self._retention.advance_expiry()
         self._retention.delete_expired_history()
+        self._proofs.send_proofs()
         self._history.flush_history()
         self._writer.flush_manifest()
         if self._timeline.now.monotonic_ns >= self._writer.checkpoint_ns:
@@ -377,6 +381,7 @@ class Replica(ReplicaQueries):
             self._takeovers.adopt_proposal(message)
 
     def _receive_accepted(self, node: int, message: messages.Accepted) -> None:
+        self._takeovers.observe_vote(node, message)
         if message.ballot.node == self.identity.node:
             self._proposer.receive_accepted(node, message)
         else:

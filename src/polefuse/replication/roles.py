@@ -12,6 +12,7 @@ from polefuse.replication.consensus.decision_stream import DecisionStream
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.consensus.outages import OutageFiller
 from polefuse.replication.consensus.ownership import Ownership
+from polefuse.replication.consensus.proofs import ProofExchange
 from polefuse.replication.consensus.proposer import Proposer
 from polefuse.replication.consensus.takeover import TakeoverScheduler
 from polefuse.replication.consensus.vote_writer import VoteWriter
@@ -76,9 +77,10 @@ class ReplicaRoles:
         self._acceptor = acceptor = Acceptor(
             timeline, membership, outbox, fence, learner, writer, losses, self._overloads
         )
-        self._history = HistoryWriter(
-            timeline, membership, outbox, fence, writer, learner, acceptor
+        self._proofs = proofs = ProofExchange(
+            timeline, membership, fence, writer, learner, acceptor
         )
+        self._history = HistoryWriter(timeline, membership, outbox, fence, writer, learner, proofs)
         self._reconfigurer = reconfigurer = Reconfigurer(
             timeline,
             membership,
@@ -90,7 +92,7 @@ class ReplicaRoles:
             losses,
             site_first_frame,
         )
-        self._timing = timing = FrameTiming(membership, worker_load)
+        self._timing = timing = FrameTiming(timeline, membership, worker_load)
         self._commit_meter = CommitMeter()
         self._proposer = proposer = Proposer(
             timeline,
@@ -135,7 +137,7 @@ class ReplicaRoles:
             retention,
         )
         self._sources = sources = HistorySources(
-            timeline, membership, outbox, fence, learner, acceptor, convert_outage
+            timeline, membership, outbox, fence, learner, proofs, convert_outage
         )
         self._reader = Reader(
             timeline, membership, outbox, fence, learner, sources, losses, retention

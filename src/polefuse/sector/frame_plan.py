@@ -8,7 +8,7 @@ import msgspec
 from polefuse.constants import GRANT_WINDOW_FRAMES
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 
-FORMAT_VERSION: Final = 4
+FORMAT_VERSION: Final = 5
 _CACHED_BOOT_TABLE_COUNT: Final = 256
 
 
@@ -56,9 +56,14 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
     window_offsets: tuple[int, int] = (1, 1 + GRANT_WINDOW_FRAMES)  # start and stop, from its frame
 
 
+class _Format4Plan(FramePlan, frozen=True, tag=4):
+    """A plan in the vote log of 0.4.0, whose pole_faults outlast the upgrade."""
+
+
 encode_frame_plan: Final = msgspec.msgpack.Encoder().encode
 decode_grant_set: Final = msgspec.msgpack.Decoder(GrantSet).decode
 _DECODER: Final = msgspec.msgpack.Decoder(FramePlan)
+_SAVED_DECODER: Final = msgspec.msgpack.Decoder(FramePlan | _Format4Plan)
 
 
 def decode_frame_plan(content: bytes, revision: int) -> FramePlan | None:
@@ -73,6 +78,7 @@ def decode_frame_plan(content: bytes, revision: int) -> FramePlan | None:
 def decode_pole_faults(content: bytes) -> bytes | None:
     """Return pole_faults of a plan of any revision; None if it is empty or of another version."""
     try:
-        return _DECODER.decode(content).pole_faults
+        plan: FramePlan = _SAVED_DECODER.decode(content)
     except msgspec.DecodeError:
         return None
+    return plan.pole_faults

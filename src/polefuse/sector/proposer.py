@@ -382,7 +382,8 @@ class FrameProposer:
             reason = AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             # A frame that is shed on time has lost nothing through a pause.
             is_foreseen = load.planned_share < 1 and age_ns < DEADLINE_NS
-            if is_overload and not is_foreseen and self._replica.was_paused(collection.frame):
+            is_missed = (is_overload and not is_foreseen) or age_ns > DEADLINE_NS
+            if is_missed and self._replica.was_paused(collection.frame):
                 reason = AbstainReason.OUTAGE
             outcome = pipeline.build_abstain(reason)
         if self._pipeline_settings.is_empty:

@@ -11,6 +11,7 @@ import msgspec
 
 from polefuse.storage.limits import MAX_FRAME, MAX_READ_BYTES
 from polefuse.storage.values import (
+    LOST_OUTCOME,
     NO_FRAME,
     NO_HISTORY,
     Ballot,
@@ -44,8 +45,8 @@ class AcceptRecord(_Record, frozen=True, tag=2):
 
     @property
     def has_proven_result(self) -> bool:
-        """Whether the outcome may be stored without a round. It would omit a new epoch."""
-        return self.is_proven and self.span.is_deliverable and self.span.value.next_epoch is None
+        """Whether this record alone shows that span can have no other outcome than its own."""
+        return self.is_proven and self.span.value.outcome != LOST_OUTCOME
 
     def list_witnessed_ballots(self) -> tuple[Ballot, ...]:
         """Return the ballots at which a process that had seen all its votes on span accepted it."""

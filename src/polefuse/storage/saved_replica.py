@@ -76,6 +76,8 @@ class SavedReplica:
             is_proven = vote.is_proven or any((item, span) in witnessed for item in ballots)
             if (
                 replace(vote, is_proven=is_proven).has_proven_result
+                and span.stop == span.start + 1
+                and span.value.next_epoch is None  # An entry would omit it.
                 and span.start not in self.known
             ):
                 self.logged_entries[span.start] = HistoryEntry(

@@ -70,11 +70,6 @@ class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stop: int
     value: Value
 
-    @property
-    def is_deliverable(self) -> bool:
-        """Whether a live stream can carry it, so that two disks must prove it."""
-        return self.stop == self.start + 1 and self.value.outcome != LOST_OUTCOME
-
 
 class HistoryEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The decided outcome of every frame in [start, stop)."""

@@ -11,6 +11,7 @@ from polefuse.replication.consensus import value_selection
 from polefuse.replication.consensus.acceptor import Acceptor
 from polefuse.replication.consensus.decision_stream import DecisionStream
 from polefuse.replication.consensus.ownership import Ownership
+from polefuse.replication.consensus.proofs import has_enough_proofs
 from polefuse.replication.consensus.proposer import Proposer
 from polefuse.replication.consensus.voters import Voters
 from polefuse.replication.history.reader import Reader
@@ -132,12 +133,12 @@ PLANTED_FAULTS = {
         first_index=48,
     ),
     "lowest ballot adopted": PlantedFault(
-        value_selection._get_ballot,
-        "record.ballot",
-        "[-item for item in record.ballot]",
+        value_selection.select_values,
+        "yield Selection(frame, part_stop, value)",
+        "yield Selection(frame, part_stop, values[0] if values else value)",
         "check_agreement",
         LOSSY_NETWORK,
-        first_index=7,
+        first_index=11,
     ),
     "no seal": PlantedFault(
         Acceptor.get_sealed_frame,
@@ -241,17 +242,13 @@ PLANTED_FAULTS = {
     ),
     "votes prove nothing": PlantedFault(
         value_selection.select_values,
-        "if result and",
-        "if False and",
-        "check_lost_frames",
-        first_index=24,
-    ),
-    "a near proposer writes its vote first": PlantedFault(
-        Proposer._accept_locally,
-        "self._timing.may_hold_votes",
-        "False",
+        "if _covers(item, frame))",
+        "if _covers(item, frame) and all(frame >= key.witness_frame for key in members))",
         "check_lost_frames",
         POWER_FAILURE_WITH_LOST_DISK,
+    ),
+    "one proof is enough": PlantedFault(
+        has_enough_proofs, "> REPLICA_COUNT // 2", "> 0", "check_durability"
     ),
     "no history copy": PlantedFault(
         HistoryCopier.request_entries, "if not offers or", "if True or", "check_convergence"

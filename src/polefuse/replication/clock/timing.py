@@ -7,6 +7,7 @@ from collections import deque
 from typing import Final
 
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
+from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.limits import LAST_TURN_NS
 from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.membership.group_view import Membership
@@ -22,8 +23,14 @@ _MARGIN_NS: Final = 16 * MILLISECOND_NS
 _LATEST_DECISION_NS: Final = DEADLINE_NS - 20 * MILLISECOND_NS
 # One fusion and one vote on an idle worker.
 _MIN_WORK_NS: Final = 12 * MILLISECOND_NS
-_LATEST_HEDGE_NS: Final = _LATEST_DECISION_NS - 4 * _MIN_WORK_NS
+# Distant members budget by their measured work, down to this, since their closes depend on it.
+_MIN_DISTANT_WORK_NS: Final = 4 * MILLISECOND_NS
+_LATEST_HEDGE_NS: Final = _LATEST_DECISION_NS - 5 * _MIN_WORK_NS
 _HEDGE_MARGIN_NS: Final = 2 * _MARGIN_NS
+# A distant third member votes on every frame.
+_THIRD_SILENCE_NS: Final = 150 * MILLISECOND_NS
+# Beyond its usual gaps, a peer whose CPU time is being taken can be silent for this long.
+_STALL_NS: Final = 50 * MILLISECOND_NS
 _SAMPLE_COUNT: Final = 16
 
 
@@ -34,18 +41,19 @@ class FrameTiming:
 
     Attributes:
         round_trips_ns: By reachable member, and at most MAX_ROUND_TRIP_NS.
+        work_ns: The part of a usual frame's duration that the network does not explain.
     """
 
-    def __init__(self, membership: Membership, load: WorkerLoad) -> None:
+    def __init__(self, timeline: Timeline, membership: Membership, load: WorkerLoad) -> None:
         self.round_trips_ns: dict[int, int] = {}
         self.nearest_round_trip_ns = self.farthest_round_trip_ns = 0
-        self._membership, self._load = membership, load
+        self._timeline, self._membership, self._load = timeline, membership, load
         self.queue_ns = 0  # that the newest heartbeats of all peers spent in queues
         self._circuit_ns = 0  # the one-way delays of all three links
-        self._transit_ns = 0  # from a close until the third member learns its takeover
-        self._low_ns = self._median_ns = self._high_ns = _MIN_WORK_NS
+        self._transit_ns = 0  # from a close until the third member votes in a takeover
+        self._low_ns = self._high_ns = self.work_ns = _MIN_WORK_NS
         self._durations_ns = deque([_MIN_WORK_NS] * _SAMPLE_COUNT, _SAMPLE_COUNT)
-        self._standby_durations_ns = self._durations_ns.copy()
+        self._works_ns = self._durations_ns.copy()
 
     @property
     def timeout_ns(self) -> int:
@@ -58,47 +66,46 @@ class FrameTiming:
         return max(self.timeout_ns, self._load.queued_round_ns)
 
     @property
-    def work_ns(self) -> int:
-        """The part of a usual frame's duration that the network does not explain."""
-        return self._median_ns - self.farthest_round_trip_ns
-
-    @property
     def are_members_near(self) -> bool:
         return self.farthest_round_trip_ns <= DISTANT_ROUND_TRIP_NS
 
     @property
-    def may_hold_votes(self) -> bool:
-        """Whether a proposer has the time to write its vote after a peer's."""
-        return self.are_members_near and not self._load.has_failover_queues
+    def needs_parallel_writes(self) -> bool:
+        """Whether a proposer asks its voters for a Receipt."""
+        return self._load.needs_parallel_writes
 
     @property
     def are_peers_distant(self) -> bool:
-        """Whether the other two members are far from each other, but within the limit."""
-        round_trip_ns = 2 * self._circuit_ns - sum(self.round_trips_ns.values())
-        return (
-            round_trip_ns > DISTANT_ROUND_TRIP_NS
-            and self.farthest_round_trip_ns < MAX_ROUND_TRIP_NS
-        )
+        """Whether the other two members are far from each other."""
+        return self._peer_round_trip_ns > DISTANT_ROUND_TRIP_NS
 
     @property
     def latest_proposal_offset_ns(self) -> int:
         """The last close from which an owner commits on time with the vote of either peer."""
-        return _LATEST_DECISION_NS - self.farthest_round_trip_ns - 2 * _MIN_WORK_NS
+        transit_ns = self._count_proof_trips(self._membership.node) * self.farthest_round_trip_ns
+        return _LATEST_DECISION_NS - transit_ns // 2 - 2 * _MIN_WORK_NS
 
-    def add_duration(self, duration_ns: int, is_own: bool = False) -> None:
-        """Record the duration of a frame that its owner decided.
-
-        An owner learns its frame one trip after the standby. After a change of roles, that trip
-        would count as work and delay a takeover, so the median excludes it among distant members.
-        """
+    def add_duration(self, duration_ns: int) -> None:
+        """Record the duration of a frame that its owner decided."""
         self._durations_ns.append(min(duration_ns, DEADLINE_NS))
         ordered = sorted(self._durations_ns)
         # A single pause is not a trend.
         self._low_ns, self._high_ns = ordered[1], ordered[-2]
-        if is_own and not self.are_members_near:
-            duration_ns -= self.nearest_round_trip_ns // 2
-        self._standby_durations_ns.append(min(duration_ns, DEADLINE_NS))
-        self._median_ns = sorted(self._standby_durations_ns)[_SAMPLE_COUNT // 2]
+        if self.are_members_near:
+            self._add_work(self._durations_ns[-1] - self.farthest_round_trip_ns)
+
+    def add_first_vote(
+        self, duration_ns: int, owner_node: int, voter: int, receivers: tuple[int, ...]
+    ) -> None:
+        """Record the time from a close until this replica's vote, or a peer's if it is the owner.
+
+        Among distant members, the transit time of the second proof depends on who else votes.
+        """
+        if not self.are_members_near:
+            relay_ns = max(self._get_round_trip_ns(owner_node, node) for node in receivers) // 2
+            trip_count = 1 + (owner_node == self._membership.node)
+            vote_ns = trip_count * self._get_round_trip_ns(owner_node, voter) // 2
+            self._add_work(min(duration_ns, DEADLINE_NS) - relay_ns - vote_ns)
 
     def update_round_trips(self) -> None:
         """Adopt the round trips that the heartbeats have measured."""
@@ -119,15 +126,17 @@ class FrameTiming:
         for peer in peers.values():  # Each link is then listed by both of its ends.
             links_ns += peer.summary.health.round_trips_ns
         self._circuit_ns = sum(links_ns) // 4
-        # A relay, the owner's Accept and a Promise form a circuit, and the last Accept goes back.
+        # A relay, the owner's Accept and a Promise form a circuit, and phase 2 follows.
         self._transit_ns = self._circuit_ns + max(links_ns, default=0) // 2
 
     def compute_latest_close_offset_ns(self, owner_node: int, standby_node: int) -> int:
         """Return the last close from which a takeover reaches the subscribers on time."""
-        transit_ns = self._transit_ns
-        if self._is_standby_awaited(owner_node, standby_node):
-            transit_ns += max(self._circuit_ns - sum(self.round_trips_ns.values()) // 2, 0)
-        return _LATEST_DECISION_NS - transit_ns - 3 * _MIN_WORK_NS
+        vote_ns = self._count_vote_trips(owner_node, standby_node) * self._peer_round_trip_ns // 2
+        # Without a third member, only the relay and the owner's own commit must fit.
+        trip_ns = self._get_round_trip_ns(owner_node, standby_node) // 2
+        commit_ns = (1 + self._count_proof_trips(owner_node)) * trip_ns
+        transit_ns = max(self._transit_ns + vote_ns, commit_ns)
+        return _LATEST_DECISION_NS - transit_ns - 3 * self._budgeted_work_ns
 
     def compute_takeover_offset_ns(
         self, close_offset_ns: int, owner_node: int, timeout_ns: int
@@ -138,12 +147,16 @@ class FrameTiming:
         """
         owner_ns = self.round_trips_ns.get(owner_node, 0)
         third_ns = sum(self.round_trips_ns.values()) - owner_ns
-        work_ns = max(self._median_ns - owner_ns, _MIN_WORK_NS)
+        work_ns = max(self.work_ns, self._budgeted_work_ns)
         # Phase 1, and phase 2 as far as the first replica that subscribers follow. The promise
         # and a first fusion, which seeds the slots, each add about the work of a usual frame.
-        hop_count = 3 + self._is_standby_awaited(owner_node, self._membership.node)
+        hop_count = 3 + self._count_vote_trips(owner_node, self._membership.node)
         latest_ns = _LATEST_DECISION_NS - hop_count * third_ns // 2 - 3 * work_ns
-        earliest_ns = close_offset_ns + self._circuit_ns - third_ns + 3 * work_ns // 2
+        accept_ns = self._circuit_ns - third_ns + 3 * work_ns // 2
+        # The owner postpones a close once the relay has arrived, which takes another trip to tell.
+        last_close_ns = self.compute_latest_close_offset_ns(owner_node, self._membership.node)
+        notice_ns = min(close_offset_ns + owner_ns + _MIN_WORK_NS, last_close_ns + accept_ns)
+        earliest_ns = max(close_offset_ns + accept_ns, notice_ns)
         return max(min(close_offset_ns + timeout_ns, latest_ns), earliest_ns + self.queue_ns)
 
     def compute_failure_offset_ns(self, close_offset_ns: int, failure_offset_ns: int) -> int:
@@ -159,14 +172,60 @@ class FrameTiming:
             delay_ns = max(usual_ns, self.farthest_round_trip_ns + _MIN_WORK_NS)
         return delay_ns + self.queue_ns
 
+    def has_failed(self, node: int) -> bool:
+        """Return whether the peer node has been silent on all sectors for longer than a stall."""
+        # A worker without queues hedges in time anyway.
+        failure_ns = self._load.find_failure_ns(node) + _STALL_NS
+        return self._load.has_failover_queues and self._timeline.now.monotonic_ns >= failure_ns
+
     def should_postpone_hedge(self, voter: int, age_ns: int, now_ns: int) -> bool:
         """Return whether to keep waiting for voter, since a third vote would only add load."""
         limit_ns = LAST_TURN_NS if self._load.is_backlogged else _LATEST_HEDGE_NS
         is_overloaded = self._load.is_shedding or self._load.is_backlogged
         return is_overloaded and age_ns < limit_ns and self._load.should_wait_for(voter, now_ns)
 
-    def _is_standby_awaited(self, owner_node: int, standby_node: int) -> bool:
-        """The third member learns a takeover first, but subscribers do not follow the last one."""
-        if self.may_hold_votes:  # The standby's own vote is the last.
-            return True
-        return {owner_node, standby_node} == {*self._membership.epochs.get_members(MAX_FRAME)[:-1]}
+    @property
+    def _peer_round_trip_ns(self) -> int:
+        """The round trip between the other two members."""
+        return max(2 * self._circuit_ns - sum(self.round_trips_ns.values()), 0)
+
+    @property
+    def _budgeted_work_ns(self) -> int:
+        if self.are_members_near:
+            return _MIN_WORK_NS
+        return min(max(5 * self.work_ns // 4, _MIN_DISTANT_WORK_NS), _MIN_WORK_NS)
+
+    def _count_vote_trips(self, owner_node: int, standby_node: int) -> int:
+        """Return the trips from the third member's vote in a takeover to a followed replica.
+
+        The standby learns it first, but subscribers do not follow the last member. A silent third
+        member could not vote anyway.
+        """
+        membership, oldest_ns = (
+            self._membership,
+            self._timeline.now.monotonic_ns - _THIRD_SILENCE_NS,
+        )
+        members = membership.epochs.get_members(MAX_FRAME)
+        if self.are_members_near or standby_node not in members[-1:]:
+            return 1
+        return 1 + any(
+            node == membership.node or membership.has_sent_since(node, oldest_ns)
+            for node in members[:-1]
+            if node != owner_node
+        )
+
+    def _get_round_trip_ns(self, node: int, other_node: int) -> int:
+        if node == other_node:
+            return 0
+        if self._membership.node not in (node, other_node):
+            return self._peer_round_trip_ns
+        return self.round_trips_ns.get(node, 0) + self.round_trips_ns.get(other_node, 0)
+
+    def _count_proof_trips(self, owner_node: int) -> int:
+        """Return the trips from a proposal to a followed replica, if only one peer votes."""
+        members = self._membership.epochs.get_members(MAX_FRAME)
+        return 2 + (not self.are_members_near and owner_node in members[-1:])
+
+    def _add_work(self, work_ns: int) -> None:
+        self._works_ns.append(work_ns)
+        self.work_ns = sorted(self._works_ns)[_SAMPLE_COUNT // 2]

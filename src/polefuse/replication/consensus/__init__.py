@@ -8,9 +8,9 @@ writes its own vote once that peer's has arrived. Both votes then prove the valu
 its vote to that peer and the value to the third member, which it also asks to vote when the
 decision is overdue.
 
-If a peer is more than 24 ms of round trip away, a proposer writes its vote at once and asks both
-peers. They then learn the value after half a round trip and one fsync. A busy worker also writes at
-once.
+If a peer is more than 24 ms of round trip away, a proposer asks both peers at once. They exchange
+their votes, so all three learn the value after one round trip and one fsync. A busy proposer
+asks its peer for a receipt, and then writes in parallel with it.
 
 Only a single fault has a deadline, so each frame has one standby that watches it closely: the first
 receiver of its uploads other than the owner. The standby takes that frame over in two steps:
@@ -90,10 +90,10 @@ The limit is a round trip of 65 ms between any two replicas, with half of it in 
 Beyond it, a takeover can miss the deadline. Heartbeats measure the round trips, and `polefuse
 status` names the links that exceed the limit. It cannot detect an asymmetric link.
 
-The third member learns a takeover half a round trip before the standby does. If the owner's peers
-are over 24 ms apart, the member of lowest priority is therefore the standby. The first replica to
-publish is then one of the two that subscribers follow. While that member is still recovering from a
-restart, a takeover across a round trip of 60 ms reaches such a subscriber after 260 ms.
+A standby learns a takeover half a round trip before the third member does. If the owner's peers are
+over 24 ms apart, the member of lowest priority is therefore not the standby. The first replica to
+publish is then one of the two that subscribers follow. While the other peer is still recovering
+from a restart, a takeover across a round trip of 60 ms reaches such a subscriber after 260 ms.
 
 Witnesses
 ---------
@@ -108,13 +108,13 @@ Phase 1 finds | Phase 2 proposes
 - Neither: That the frame is lost. An epoch in the highest value is kept.
 
 A value is proven if two witnesses have accepted it at one ballot. Each vote records that about its
-own acceptor. A proposer accepts its value before it sends it, and says so, so the other voter's
-record is a proof by itself. So is the proposer's, if it has kept that vote in memory until a
-witness had voted. Otherwise its newest votes can be all that a lost disk leaves, because each vote
-also lists the earlier decisions. A proposer whose disk fails still accepts in memory. One that
-cannot accept as a witness, or runs a joint round, repeats phase 2, so that a quorum records the
-decision before any replica learns it. A read needs no round for a proven value, so two restarted
-members serve it without the third.
+own acceptor. A proposer accepts its value in memory before it sends it, and says so, so the other
+voter's record is a proof by itself. So is the proposer's, which it writes once a witness has voted.
+
+No replica learns a value, and so none serves it, until two members have reported a durable proof.
+If a quorum has fewer, as after a restart or in a joint round, the proposer repeats phase 2, and the
+others record the decision as a proof. Two restarted members are no quorum, but they copy each
+other's proofs, and then serve those frames without the third.
 
 A member that is no witness accepts a value only from a round in which its present process has
 promised. A result takes precedence over a loss: if a disk returns with the result or a proof of it,

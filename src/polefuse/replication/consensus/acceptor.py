@@ -5,7 +5,7 @@ from typing import Final
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.consensus.vote_writer import VoteWriter
-from polefuse.replication.consensus.voters import Voters, compute_vote_weight
+from polefuse.replication.consensus.voters import UNFENCED_WEIGHT, Voters, compute_vote_weight
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
     CACHED_FRAMES,
@@ -22,6 +22,7 @@ from polefuse.replication.messages import (
     Message,
     Prepare,
     Promise,
+    Receipt,
     Reject,
     Seal,
     Sealed,
@@ -44,6 +45,10 @@ _Vote = tuple[int, int, Ballot, PromiseRecord | AcceptRecord]
 def _build_vote(record: PromiseRecord | AcceptRecord) -> _Vote:
     frames = record.span if isinstance(record, AcceptRecord) else record
     return frames.start, frames.stop, record.ballot, record
+
+
+def _get_ballot(vote: _Vote) -> Ballot:
+    return vote[2]
 
 
 class Acceptor:
@@ -69,7 +74,7 @@ class Acceptor:
         self._losses = losses
         self._overloads = overloads
         self._votes: list[_Vote] = []
-        self._held_records: dict[int, AcceptRecord] = {}  # by start: votes that are not written
+        self._held_records: dict[tuple[int, int], AcceptRecord] = {}  # unwritten votes, by frames
         self._vote_stop = 0  # No vote covers this frame or a later one.
         self._sealed_frame: int | None = None
         self._sealed_members: tuple[int, ...] = ()
@@ -93,34 +98,29 @@ class Acceptor:
         return records
 
     def list_accepted_spans(self) -> list[Span]:
-        """Return the accepted values of single frames."""
+        """Return the accepted values of single frames, by descending ballot."""
         return [
             record.span
-            for start, stop, _, record in self._votes
+            for start, stop, _, record in sorted(self._votes, key=_get_ballot, reverse=True)
             if stop == start + 1 and isinstance(record, AcceptRecord)
         ]
 
-    def list_recoverable_spans(self) -> list[Span]:
-        """Return the proven outcomes of frames that were declared lost without this disk."""
+    def list_needed_proofs(self) -> list[AcceptRecord]:
+        """Return the proofs of the frames that are unknown or stored as lost."""
+        known, lost = self._learner.known, self._learner.lost
         return [
-            record.span
-            for *_, record in (self._votes if self._learner.lost.bounds else ())
-            if isinstance(record, AcceptRecord) and self._is_recoverable(record)
+            record
+            for start, stop, _, record in self._votes
+            if isinstance(record, AcceptRecord) and record.has_proven_result
+            if not known.covers(start, stop) or lost.overlaps(start, stop)
         ]
-
-    def find_proven_outcome(self, frame: int) -> bytes | None:
-        """Return the outcome of frame if a vote proves that it can have no other."""
-        for start, stop, _, record in self._votes:
-            if start <= frame < stop and isinstance(record, AcceptRecord) and record.is_proven:
-                return record.span.value.outcome or None
-        return None
 
     def has_accepted(self, span: Span) -> bool:
         """Return whether the newest vote on the single frame of span is written, with its value."""
         if span.start < self._vote_stop and span.stop == span.start + 1:
-            for start, _, _, record in reversed(self._votes):
-                if start == span.start and isinstance(record, AcceptRecord):
-                    return record.span == span and record is not self._held_records.get(start)
+            for vote in reversed(self._votes):
+                if vote[0] == span.start and isinstance(record := vote[3], AcceptRecord):
+                    return record.span == span and not self._is_held(vote)
         return False
 
     def get_sealed_frame(self) -> int | None:
@@ -181,17 +181,23 @@ class Acceptor:
         incarnation = self._membership.identity.incarnation
         is_witness = span.start >= self._fence.witness_frame
         has_witness |= message.is_witnessed and node != self._membership.node
-        vote = span.start, span.stop, ballot, self._build_record(message, is_witness, has_witness)
+        record = self._build_record(message, is_witness, has_witness)
+        vote = span.start, span.stop, ballot, record
         # An earlier process may have promised a higher ballot since phase 1 of this one.
         may_accept = is_witness or incarnation in message.promised_incarnations
         if not (self._admit_vote(node, vote, message) and self._can_write and may_accept):
             return False
         weight = compute_vote_weight(span.start, self._fence.frame)
         losses = self._losses.reported_record
-        reply = Accepted(ballot, span.start, weight, incarnation, losses, message.is_decided)
-        nodes = tuple({*message.learners, self._membership.node}) if message.learners else (node,)
+        reply = Accepted(ballot, span.start, weight, incarnation, losses, record.is_proven)
+        nodes: tuple[int, ...] = (node,)
+        if message.learners:
+            nodes = tuple({*message.learners, node, self._membership.node})
         self._cast_vote(nodes, vote, reply)
-        self._held_records.pop(span.start, None)
+        self._held_records.pop(vote[:2], None)
+        is_peer = node != self._membership.node
+        if message.needs_receipt and is_peer and record.is_proven and weight == UNFENCED_WEIGHT:
+            self._outbox.send_message((node,), Receipt(ballot, span.start))
         return is_witness
 
     def hold_vote(self, message: Accept) -> bool:
@@ -210,8 +216,26 @@ class Acceptor:
             written = [old for old in votes if _supersedes(vote, old)]
             self._add_vote(vote)
             self._votes[-1:-1] = [old for old in written if not self._is_held(old)]
-            self._held_records[span.start] = record
+            self._held_records[vote[:2]] = record
         return is_admitted
+
+    def save_proof(self, proof: AcceptRecord) -> bool:
+        """Write a peer's proof, and return whether this replica keeps it. It is no new vote.
+
+        It keeps the ballot at which its value was proposed, so any promise may report it.
+        """
+        span, learner = proof.span, self._learner
+        is_stored = learner.stored.covers(span.start, span.stop)
+        if not self._can_write or (is_stored and not learner.lost.overlaps(span.start, span.stop)):
+            return False
+        ballot, ballots = proof.ballot, tuple[Ballot, ...]()
+        for *_, old in self._votes:
+            if isinstance(old, AcceptRecord) and old.span == span:
+                ballot, ballots = max(ballot, old.ballot), old.list_witnessed_ballots()
+        record = AcceptRecord(ballot, span, ballots, is_proven=True)
+        self._add_vote(_build_vote(record))
+        self._writer.write_vote([record], (), None)
+        return True
 
     def receive_seal(self, node: int, message: Seal) -> None:
         """Promise to vote in the possible new epoch only jointly until its frame is decided."""
@@ -246,7 +270,7 @@ class Acceptor:
             if not stored.covers(*vote[:2]) or self._is_recoverable(vote[3])
         ]
         self._held_records = {
-            start: record for start, record in self._held_records.items() if start not in stored
+            key: record for key, record in self._held_records.items() if not stored.covers(*key)
         }
         promises = [record for *_, record in self._votes if isinstance(record, PromiseRecord)]
         if len(promises) > _MAX_PROMISE_COUNT:
@@ -273,12 +297,12 @@ class Acceptor:
         return AcceptRecord(message.ballot, span, ballots, is_proven)
 
     def _is_held(self, vote: _Vote) -> bool:
-        return vote[3] is self._held_records.get(vote[0])
+        return vote[3] is self._held_records.get(vote[:2])
 
     def _is_recoverable(self, record: PromiseRecord | AcceptRecord) -> bool:
         return (
             isinstance(record, AcceptRecord)
-            and record.span.start in self._learner.lost
+            and self._learner.lost.overlaps(record.span.start, record.span.stop)
             and record.has_proven_result
         )
 
@@ -334,7 +358,7 @@ class Acceptor:
         start, stop, ballot, record = vote
         if self._learner.stored.overlaps(start, stop):
             fail_invariant(f"{ballot} gets a vote on frame {start}, which could be decided twice")
-        is_held = bool(self._held_records) and record == self._held_records.get(start)
+        is_held = bool(self._held_records) and record == self._held_records.get(vote[:2])
         if start < self._vote_stop and vote in self._votes and not is_held:
             self._writer.write_vote([], nodes, reply)
         else:
@@ -365,11 +389,18 @@ def _conflicts(new: _Vote, old: _Vote) -> bool:
     )
 
 
+def _may_replace(record: PromiseRecord | AcceptRecord, old_record: AcceptRecord) -> bool:
+    """Only another proof replaces a proof, whose outcome may have been served."""
+    return isinstance(record, AcceptRecord) and (
+        record.has_proven_result or not old_record.has_proven_result
+    )
+
+
 def _supersedes(new: _Vote, old: _Vote) -> bool:
     (start, stop, ballot, record), (old_start, old_stop, old_ballot, old_record) = new, old
     return (
         start <= old_start
         and old_stop <= stop
         and old_ballot <= ballot
-        and (isinstance(record, AcceptRecord) or isinstance(old_record, PromiseRecord))
+        and (isinstance(old_record, PromiseRecord) or _may_replace(record, old_record))
     )

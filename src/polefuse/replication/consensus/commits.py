@@ -6,16 +6,17 @@ import msgspec
 
 from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.consensus.proofs import has_enough_proofs
 from polefuse.replication.consensus.voters import UNFENCED_WEIGHT
 from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Accept, Accepted, Decided
 from polefuse.replication.recovery.disk_losses import DiskLosses
-from polefuse.storage.values import Span
+from polefuse.storage.values import Ballot, Span
 
 
-class _FrameVotes(msgspec.Struct, gc=False):
-    """The highest Accept for a frame, and each node's latest unfenced vote."""
+class _BallotVotes(msgspec.Struct, gc=False):
+    """The Accept of one ballot for a frame, and each node's unfenced vote on it."""
 
     accept: Accept | None = None
     votes: dict[int, Accepted] = msgspec.field(default_factory=dict)
@@ -38,46 +39,51 @@ class CommitReceiver:
         self._learner = learner
         self._losses = losses
         self._learn_span = learn_span
-        self._votes_by_frame: dict[int, _FrameVotes] = {}
+        self._votes_by_frame: dict[int, dict[Ballot, _BallotVotes]] = {}
 
     def observe_accept(self, message: Accept) -> None:
         """Keep a peer's Accept until its votes have arrived."""
-        frame_votes = self._get_frame_votes(message.span.start)
-        if frame_votes.accept is None or message.ballot >= frame_votes.accept.ballot:
-            frame_votes.accept = message
-            self._count_votes(frame_votes)
+        ballot_votes = self._get_ballot_votes(message.span.start, message.ballot)
+        ballot_votes.accept = message
+        self._count_votes(ballot_votes)
 
     def receive_accepted(self, node: int, message: Accepted) -> None:
         """Count a vote in a peer's round."""
         if message.weight == UNFENCED_WEIGHT and message.start not in self._learner.known:
-            frame_votes = self._get_frame_votes(message.start)
-            frame_votes.votes[node] = message
-            self._count_votes(frame_votes)
+            ballot_votes = self._get_ballot_votes(message.start, message.ballot)
+            ballot_votes.votes[node] = message
+            self._count_votes(ballot_votes)
 
     def receive_decided(self, _node: int, message: Decided) -> None:
         """Learn the values in message."""
         for span in message.spans:
             self._receive_span(span, message)
 
-    def _get_frame_votes(self, frame: int) -> _FrameVotes:
+    def _get_ballot_votes(self, frame: int, ballot: Ballot) -> _BallotVotes:
+        """An owner can complete its round after a takeover has started, so several may count."""
         if frame not in self._votes_by_frame:
             if len(self._votes_by_frame) >= LIVE_FRAMES:
                 del self._votes_by_frame[min(self._votes_by_frame)]
-            self._votes_by_frame[frame] = _FrameVotes()
-        return self._votes_by_frame[frame]
+            self._votes_by_frame[frame] = {}
+        if ballot not in (ballots := self._votes_by_frame[frame]):
+            if len(ballots) >= REPLICA_COUNT:
+                del ballots[min(ballots)]
+            ballots[ballot] = _BallotVotes()
+        return ballots[ballot]
 
-    def _count_votes(self, frame_votes: _FrameVotes) -> None:
-        if (accept := frame_votes.accept) is None or len(frame_votes.votes) <= REPLICA_COUNT // 2:
+    def _count_votes(self, ballot_votes: _BallotVotes) -> None:
+        accept, votes = ballot_votes.accept, ballot_votes.votes
+        if accept is None or len(votes) <= REPLICA_COUNT // 2:
             return
         span, epochs = accept.span, self._membership.epochs
         members = epochs.get_members(span.start)
         voters = [
             node
-            for node, vote in frame_votes.votes.items()
-            if vote.ballot == accept.ballot
-            and node in members
-            and self._membership.is_vote_current(node, vote.incarnation)
+            for node, vote in votes.items()
+            if node in members and self._membership.is_vote_current(node, vote.incarnation)
         ]
+        if not has_enough_proofs(span, [node for node in voters if votes[node].is_proven]):
+            return
         has_epoch = accept.revision == epochs.get_plan_revision(span.stop - 1)
         is_quorum = has_epoch and len(voters) > REPLICA_COUNT // 2
         if is_quorum and self._losses.may_decide(span.start, span.stop):

@@ -195,10 +195,10 @@ class Ownership:
         limit_ns = min(round_trips_ns.values()) + DISTANT_ROUND_TRIP_NS
         self._distant_nodes = {node for node, item in round_trips_ns.items() if item > limit_ns}
         cold_nodes = [node for node, warm_frame in warm_frames.items() if frame < warm_frame]
-        # The third member learns a takeover half a round trip before the standby. Across a long
+        # The standby learns a takeover half a round trip before the third member. Across a long
         # link, frames can close later if it is one of the first two, which subscribers follow.
-        followed_nodes = self._membership.epochs.get_members(frame)[:-1]
-        nodes = followed_nodes if self._timing.are_peers_distant else self._distant_nodes
+        last_nodes = self._membership.epochs.get_members(frame)[-1:]
+        nodes = last_nodes if self._timing.are_peers_distant else self._distant_nodes
         self._poor_standbys = [*nodes, *cold_nodes, *cold_nodes]
         self.update_slow_node()
 

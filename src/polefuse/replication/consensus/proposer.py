@@ -9,6 +9,7 @@ from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.clock.timing import FrameTiming
 from polefuse.replication.consensus.acceptor import Acceptor
+from polefuse.replication.consensus.proofs import has_enough_proofs
 from polefuse.replication.consensus.value_selection import select_values
 from polefuse.replication.consensus.voters import UNFENCED_WEIGHT, Voters, compute_vote_weight
 from polefuse.replication.interface import ProposalRequest
@@ -29,6 +30,7 @@ from polefuse.replication.messages import (
     Decided,
     Prepare,
     Promise,
+    Receipt,
     Reject,
 )
 from polefuse.replication.outbox import Outbox
@@ -37,6 +39,7 @@ from polefuse.replication.recovery.fence import Fence
 from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.requests import LossRecord
 from polefuse.storage.values import (
+    LOST_OUTCOME,
     OWNER_BALLOT_NUMBER,
     Ballot,
     Epoch,
@@ -58,6 +61,7 @@ class _Round(msgspec.Struct, gc=False):
     retransmit_ns: int = NEVER_NS
     retransmit_count: int = 0
     weights: dict[int, int] = msgspec.field(default_factory=dict)
+    proof_nodes: tuple[int, ...] = ()  # the voters of phase 2 whose vote is a proof
     promises: dict[int, Promise] = msgspec.field(default_factory=dict)
     # A voter's heartbeats may come from another disk than its vote.
     losses: dict[int, LossRecord] = msgspec.field(default_factory=dict)
@@ -70,9 +74,8 @@ class _Round(msgspec.Struct, gc=False):
 class Proposer:
     """proposals holds the application's values for undecided frames, for use in later rounds.
 
-    Among near members, the proposer writes its vote only after a peer's. Both votes then prove the
-    value, so either disk keeps the result: see journal/proposer-writes-last.md. If it cannot accept
-    its value as a witness, no vote is a proof, and it repeats phase 2 with Accept.is_decided.
+    The proposer writes its vote only after a peer has accepted the value, so that both votes prove
+    it. If a quorum has fewer than two proofs, it repeats phase 2 with Accept.is_decided.
     """
 
     def __init__(
@@ -152,7 +155,9 @@ class Proposer:
             nodes, ballot = voters.nodes, self._owner_ballot
             if now_ns < hedge_ns and previous is not None and previous.epoch is epoch:
                 nodes = tuple({self._membership.node, *previous.weights})
-                if (slow_node := self._membership.slow_node) not in (None, self._membership.node):
+                if any(map(self._timing.has_failed, nodes)):
+                    nodes = voters.nodes
+                elif (slow_node := self._membership.slow_node) not in (None, self._membership.node):
                     # If its vote was needed, the third member may have failed.
                     nodes = tuple(key for key in voters.nodes if key != slow_node or key in nodes)
             request = self._build_accept(ballot, span, voters, nodes, ())
@@ -199,14 +204,24 @@ class Proposer:
         """Count a vote, and announce the decision on a quorum."""
         round_ = self._find_round(message.ballot, message.start)
         request = round_ and round_.request
-        if not (round_ and isinstance(request, Accept)) or message.is_decided != request.is_decided:
+        if not (round_ and isinstance(request, Accept)):
+            return
+        if message.is_proven:
+            round_.proof_nodes += (node,)
+        elif request.is_decided:
             return
         if not self._count_vote(round_, node, message):
-            self._release_vote(round_, request)
-        elif _needs_proofs(request):
-            self._request_proofs(round_, request)
-        else:
+            self._release_vote(round_, request, round_.weights)
+        elif has_enough_proofs(request.span, _list_proof_members(round_)):
             self._announce_decision(round_, request)
+        elif not request.is_decided:
+            self._request_proofs(round_, request)
+
+    def receive_receipt(self, node: int, message: Receipt) -> None:
+        """Write the held vote while node writes its own. Two witnesses have accepted the value."""
+        round_ = self._find_round(message.ballot, message.start)
+        if round_ and isinstance(round_.request, Accept):
+            self._release_vote(round_, round_.request, {node: UNFENCED_WEIGHT})
 
     def receive_reject(self, _node: int, message: Reject) -> None:
         """End a preempted round shortly: the other two votes may still complete it."""
@@ -328,49 +343,53 @@ class Proposer:
             if isinstance(round_.request, Accept):
                 nodes = [node for node in nodes if node != self._membership.node]
                 if self._accept_locally(round_, round_.request):
-                    round_.request = replace(round_.request, is_witnessed=True)
-                if _needs_proofs(round_.request):  # No peer may learn the value before them.
-                    round_.request = replace(round_.request, learners=())
+                    needs_receipt = round_.is_vote_held and self._timing.needs_parallel_writes
+                    round_.request = replace(
+                        round_.request, is_witnessed=True, needs_receipt=needs_receipt
+                    )
             self._send_request(round_, nodes)
 
     def _accept_locally(self, round_: _Round, request: Accept) -> bool:
         """Accept request before any peer can, and return whether as a witness."""
+        voters, node = round_.voters, self._membership.node
         may_hold = (
             round_.start > self._fence.frame
-            and request.span.is_deliverable
-            and round_.voters == Voters(round_.epoch.configuration.members)
+            and request.span.value.outcome != LOST_OUTCOME
+            and len(voters.members) > 1
+            and not voters.sealed_groups
         )
-        writes_last = may_hold and self._timing.may_hold_votes
-        if not writes_last and self._acceptor.receive_accept(self._membership.node, request):
-            return True
-        round_.is_vote_held = may_hold and self._acceptor.hold_vote(request)
+        if not may_hold:
+            return self._acceptor.receive_accept(node, request)
+        round_.is_vote_held = self._acceptor.hold_vote(request)
         return round_.is_vote_held
 
-    def _release_vote(self, round_: _Round, request: Accept) -> None:
-        """Write the held vote if that completes a quorum, and if the disk accepts writes."""
-        node, weights = self._membership.node, round_.weights
+    def _release_vote(self, round_: _Round, request: Accept, weights: dict[int, int]) -> None:
+        """Write the held vote if it is a quorum with weights, and if the disk accepts writes."""
+        node = self._membership.node
         if round_.is_vote_held and round_.voters.is_quorum({**weights, node: UNFENCED_WEIGHT}):
-            has_witness = UNFENCED_WEIGHT in weights.values()
+            has_witness = UNFENCED_WEIGHT in map(weights.get, round_.voters.members)
             round_.is_vote_held = not self._acceptor.receive_accept(node, request, has_witness)
 
     def _request_proofs(self, round_: _Round, request: Accept) -> None:
-        """Repeat phase 2, whose quorum has decided a value that none of its votes proves."""
-        round_.request, round_.retransmit_count = replace(request, is_decided=True), 0
-        round_.weights, round_.losses, round_.only_voter = {}, {}, None
-        round_.is_vote_held = False
-        self._send_request(round_, round_.voters.nodes)
+        """Repeat phase 2 for the voters without a proof, since its quorum has decided the value."""
+        round_.request = replace(request, is_decided=True, learners=(), needs_receipt=False)
+        round_.weights = {node: round_.weights[node] for node in round_.proof_nodes}
+        round_.losses = {node: round_.losses[node] for node in round_.proof_nodes}
+        round_.retransmit_count, round_.only_voter, round_.is_vote_held = 0, None, False
+        self._send_request(round_, sorted({*round_.voters.nodes} - round_.weights.keys()))
 
     def _retransmit_request(self, round_: _Round) -> None:
         nodes = {*round_.voters.nodes} - round_.weights.keys()
         if round_.is_vote_held and isinstance(round_.request, Accept):
             nodes.discard(self._membership.node)
-            self._release_vote(round_, round_.request)
+            self._release_vote(round_, round_.request, round_.weights)
         if not round_.retransmit_count and isinstance(round_.request, Accept):
             nodes = nodes.difference(round_.request.learners) or nodes
             weight = round_.weights.get(self._membership.node)
             if weight and round_.request.learners:  # With this vote, they can learn the value.
                 ballot, losses = round_.ballot, round_.losses[self._membership.node]
-                vote = Accepted(ballot, round_.start, weight, ballot.incarnation, losses)
+                is_proven = self._membership.node in round_.proof_nodes
+                vote = Accepted(ballot, round_.start, weight, ballot.incarnation, losses, is_proven)
                 self._outbox.send_message(nodes, vote)
         round_.retransmit_count += 1
         self._send_request(round_, sorted(nodes))
@@ -422,16 +441,17 @@ class Proposer:
         self._previous_round = round_
         nodes = {*members, *membership.list_reachable_peers()} - {membership.node}
         is_live = span.start >= self._timeline.get_first_live_frame()
-        if is_live and weights.count(UNFENCED_WEIGHT) > REPLICA_COUNT // 2:
+        counted = [key for key in round_.proof_nodes if round_.weights[key] == UNFENCED_WEIGHT]
+        if is_live and len({*counted}.intersection(members)) > REPLICA_COUNT // 2:
             nodes -= {*members}.intersection(request.learners)
         decided = Decided(len(membership.epochs.items), membership.epochs.checksum, [span])
         self._outbox.send_message(nodes, decided)
 
 
-def _needs_proofs(request: Accept) -> bool:
-    """Return whether the value may be delivered, although the votes for request are no proofs."""
-    is_proven = request.is_decided or (request.is_witnessed and not request.sealed_groups)
-    return not is_proven and request.span.is_deliverable
+def _list_proof_members(round_: _Round) -> set[int]:
+    """Return the members that have a proof. Beside a lone survivor, its successors count too."""
+    nodes, members = {*round_.proof_nodes}, round_.voters.members
+    return nodes.intersection(members) if len(members) > 1 else nodes
 
 
 def _list_acceptors(prepared: _Round, span: Span) -> tuple[int, ...]:

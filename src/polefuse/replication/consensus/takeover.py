@@ -32,7 +32,7 @@ from polefuse.replication.load.circuit_breaker import CircuitBreaker
 from polefuse.replication.load.worker_load import LATEST_TAKEOVER_NS, WorkerLoad
 from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.group_view import Membership
-from polefuse.replication.messages import Accept, DecisionRequest, Prepare, Promise
+from polefuse.replication.messages import Accept, Accepted, DecisionRequest, Prepare, Promise
 from polefuse.replication.outbox import Outbox
 from polefuse.storage.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner, Span
 
@@ -54,6 +54,7 @@ class _OpenFrame(msgspec.Struct, gc=False):
     hold_ns: int = 0  # a takeover is in progress until this time
     attempt_count: int = 0
     is_decision_requested: bool = False
+    has_vote: bool = False  # observe_vote has measured it
     prepare: Prepare | None = None  # of step 1, until a peer has promised
 
 
@@ -129,6 +130,16 @@ class TakeoverScheduler:
                 request = ProposalRequest(frame, is_takeover=True)
                 self._outbox.effects.proposal_requests.append(request)
 
+    def observe_vote(self, node: int, vote: Accepted) -> None:
+        """Measure the work of a frame by this replica's vote, or as its owner by the first one."""
+        state, own_node = self._frames.get(vote.start), self._membership.node
+        if not (state and state.receivers) or vote.ballot.number != OWNER_BALLOT_NUMBER:
+            return
+        if not state.has_vote and (node == own_node) != (vote.ballot.node == own_node):
+            state.has_vote = True
+            duration_ns = self._timeline.get_age_ns(vote.start) - state.close_offset_ns
+            self._timing.add_first_vote(duration_ns, vote.ballot.node, node, state.receivers)
+
     def adopt_proposal(self, accept: Accept) -> None:
         """Give a takeover that has no value yet that of the late owner, which saves a fusion."""
         state = self._frames.get(accept.span.start)
@@ -156,8 +167,7 @@ class TakeoverScheduler:
             return
         # Like that of a silent owner, a requested decision would measure this replica's timeout.
         if now_ns > close_ns and not state.is_decision_requested:
-            is_own = span.value.author == self._membership.identity
-            self._timing.add_duration(now_ns - close_ns, is_own)
+            self._timing.add_duration(now_ns - close_ns)
 
     def take_over_frames(self) -> None:
         """Start the rounds that are due, and set deadline_ns."""

@@ -46,7 +46,9 @@ def select_values(
         value = values[-1] if values else None
         # A disk may have returned since a round declared the frame lost.
         result = next((item for item in reversed(values) if item.outcome != LOST_OUTCOME), None)
-        if result and _is_proven(result, frame, members, quorum_size):
+        if proof := next((item for item in reversed(records) if item.has_proven_result), None):
+            value = proof.span.value
+        elif result and _is_proven(result, frame, members, quorum_size):
             value = result
         elif is_uncertain:
             value = Value(LOST_OUTCOME)
@@ -71,7 +73,5 @@ def _is_proven(value: Value, frame: int, promises: list[Promise], quorum_size: i
         records = [
             item for item in promise.accepted if _covers(item, frame) and item.span.value == value
         ]
-        if any(record.is_proven for record in records):
-            return True
         vote_counts.update({ballot for item in records for ballot in item.list_witnessed_ballots()})
     return max(vote_counts.values(), default=0) >= quorum_size

@@ -140,14 +140,9 @@ class Reader:
 
     def _receive_loss(self, read: _Read, node: int, stop: int) -> None:
         """A disk that returns holds results that the others have stored as lost."""
-        served = self._learner.service.frames
         read.lost_stops[node] = stop
-        if read.start not in served:
-            later_edges = (edge for edge in served.bounds if edge > read.start)
-            self._answer_read(read, ReadStatus.LOST, [], min([stop, *later_edges]))
-        else:
-            read.failure_count += 1
-            self._continue_read(read)
+        read.failure_count += 1
+        self._continue_read(read)
 
     def _answer_read(
         self, read: _Read, status: ReadStatus, outcomes: list[bytes], stop_frame: int = 0

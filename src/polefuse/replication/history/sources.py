@@ -5,8 +5,8 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from polefuse.replication.clock.timeline import Timeline
-from polefuse.replication.consensus.acceptor import Acceptor
 from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.consensus.proofs import ProofExchange
 from polefuse.replication.limits import MAX_PEER_READ_BYTES, MAX_PENDING_DISK_READS, READ_TIMEOUT_NS
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import HistoryReply, HistoryRequest
@@ -35,7 +35,7 @@ class HistorySources:
         outbox: Outbox,
         fence: Fence,
         learner: Learner,
-        acceptor: Acceptor,
+        proofs: ProofExchange,
         convert_outage: Callable[[bytes], bytes],
     ) -> None:
         self.corrupt_record_count = 0
@@ -45,7 +45,7 @@ class HistorySources:
         self._outbox = outbox
         self._fence = fence
         self._learner = learner
-        self._acceptor = acceptor
+        self._proofs = proofs
         self._convert_outage = convert_outage
         self._read_ids = itertools.count()
         self._disk_callbacks: dict[int, EntriesCallback] = {}
@@ -74,12 +74,14 @@ class HistorySources:
             max_bytes = min(max_bytes, MAX_PEER_READ_BYTES)
             message = HistoryRequest(read_id, start, stop, max_bytes, accepts_proof)
             self._outbox.send_message((node,), message, is_bulk=True)
-        elif entries := self._read_cache(start, stop, max_bytes):
+        elif entries := (accepts_proof and self._read_proof(start)) or self._read_cache(
+            start, stop, max_bytes
+        ):
             callback(entries)
         elif self._is_on_disk(start) and len(self._disk_callbacks) < MAX_PENDING_DISK_READS:
             self._read_disk(ReadHistory(read_id, start, stop, max_bytes, is_deferrable), callback)
         else:
-            callback(self._read_proof(start) if accepts_proof else [])
+            callback([])
 
     def recover_entries(self, start: int, stop: int, callback: EntriesCallback) -> None:
         """Search the local files for frames that the manifest lacks, one request at a time."""
@@ -178,8 +180,7 @@ class HistorySources:
 
     def _read_proof(self, frame: int) -> list[HistoryEntry]:
         """Two restarted members are no quorum, but no round could give frame another outcome."""
-        is_live = frame >= self._timeline.get_first_live_frame()
-        outcome = None if is_live else self._acceptor.find_proven_outcome(frame)
+        outcome = self._proofs.find_outcome(frame)
         return [] if outcome is None else [HistoryEntry(frame, frame + 1, outcome)]
 
     def _read_cache(self, start: int, stop: int, max_bytes: int) -> list[HistoryEntry]:

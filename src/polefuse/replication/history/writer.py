@@ -1,8 +1,8 @@
 """Moves decided outcomes from the Learner's cache into the history files."""
 
 from polefuse.replication.clock.timeline import Timeline
-from polefuse.replication.consensus.acceptor import Acceptor
 from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.consensus.proofs import ProofExchange
 from polefuse.replication.consensus.vote_writer import VoteWriter
 from polefuse.replication.limits import (
     CHECKPOINT_SLACK_NS,
@@ -30,7 +30,7 @@ class HistoryWriter:
         fence: Fence,
         vote_writer: VoteWriter,
         learner: Learner,
-        acceptor: Acceptor,
+        proofs: ProofExchange,
     ) -> None:
         self._timeline = timeline
         self._membership = membership
@@ -38,7 +38,7 @@ class HistoryWriter:
         self._fence = fence
         self._vote_writer = vote_writer
         self._learner = learner
-        self._acceptor = acceptor
+        self._proofs = proofs
         self._is_flushing = False
         self._flushed_ns: int | None = None  # None if the next flush is due at once
 
@@ -50,7 +50,7 @@ class HistoryWriter:
         if self._is_flushing or self._has_flushed_within(RECOVERY_FLUSH_INTERVAL_NS):
             return
         unstored = learner.known.subtract(learner.stored)
-        spans = self._acceptor.list_recoverable_spans()
+        spans = self._proofs.list_recoverable_spans()
         if not (spans or self._is_flush_due(unstored)):
             return
         spans += [

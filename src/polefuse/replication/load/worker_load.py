@@ -42,6 +42,8 @@ _SMOOTHING: Final = 0.25
 _FAILOVER_FACTOR: Final = 1.35
 # From this utilization, a failover to a worker that is also slowed can saturate it.
 _EXPOSED_UTILIZATION: Final = 0.5
+# From this utilization, a write waits in the queue for longer than one more message costs.
+_PARALLEL_WRITE_UTILIZATION: Final = 0.53
 _MIN_BACKGROUND_SHARE: Final = 0.05
 _MIN_STOLEN_SHARE: Final = 0.3
 # Of the stolen share to the utilization.
@@ -57,6 +59,8 @@ LATEST_TAKEOVER_NS: Final = 180 * MILLISECOND_NS
 _DEEP_OVERLOAD_SHARE, _MIN_FUSION_LIMIT_NS = 0.75, 130 * MILLISECOND_NS
 # A fusion that seeds its slots first, with its commit, as a multiple of a usual fusion.
 _SEEDING_FACTOR: Final = 3
+# For this long after a peer's failure, a commit waits this much longer than the measured ones.
+_FAILOVER_ONSET_NS, _FAILOVER_MARGIN_NS = _HOLD_NS, 30 * MILLISECOND_NS
 _CLOSE_MARGIN_NS: Final = 25 * MILLISECOND_NS
 # A backlog lasts this long after its latest sign.
 _BACKLOG_HOLD_NS: Final = 2 * DEADLINE_NS
@@ -169,6 +173,12 @@ class WorkerLoad:
         return _FAILOVER_FACTOR * self.utilization > _THRESHOLDS[LoadLevel.BUSY]
 
     @property
+    def needs_parallel_writes(self) -> bool:
+        """Whether commits are worth one more message. In an overload, it would cost results."""
+        has_queue = self.utilization > _PARALLEL_WRITE_UTILIZATION
+        return has_queue and (self.lacks_cpu or not self.is_shedding)
+
+    @property
     def needs_prompt_plans(self) -> bool:
         """Whether a failover or an overload could need cheaper plans at once."""
         is_exposed = self.utilization > _EXPOSED_UTILIZATION
@@ -208,6 +218,8 @@ class WorkerLoad:
             duration_ns = self.meter.fusion_ns + self._slow_commit_ns * is_queued
         if self.meter.interval_start_ns < self._onset_end_ns:
             duration_ns += self.meter.timer_lag_ns  # The frames behind would be later still.
+        if self.has_failover_queues and self._has_new_failure():
+            duration_ns += _FAILOVER_MARGIN_NS
         offset_ns = min(_LATEST_DECISION_NS - duration_ns, _LATEST_FUSION_NS)
         if self.frame_share < _DEEP_OVERLOAD_SHARE:
             return min(offset_ns, max(LATEST_TAKEOVER_NS - duration_ns, _MIN_FUSION_LIMIT_NS))
@@ -301,6 +313,14 @@ class WorkerLoad:
         """Shed for the load of a failover before it arrives, since plans act only frames later."""
         if not self.is_busy:
             self._update_level(now_ns, _FAILOVER_FACTOR * self.utilization)
+
+    def _has_new_failure(self) -> bool:
+        """Return whether one peer has just fallen silent, while another keeps sending."""
+        newest_ns = max(self._message_times_ns.values(), default=0)
+        return any(
+            self.find_failure_ns(node) <= newest_ns < time_ns + _FAILOVER_ONSET_NS
+            for node, time_ns in self._message_times_ns.items()
+        )
 
     def _finish_interval(self, now_ns: int) -> None:
         # Each signal must last for two intervals, since a single stall shows in only one.

@@ -1,6 +1,5 @@
 """Records of what a run should deliver: its frames, poles, budgets and ground truth."""
 
-import itertools
 from collections.abc import Mapping
 
 import numpy as np
@@ -12,7 +11,7 @@ from polefuse.evaluation.records import RecordBuffer
 from polefuse.simulation.event_targets import select_subscribers
 from polefuse.simulation.replay.files import load_recording
 from polefuse.simulation.replay.world import ReplayFrame, World
-from polefuse.simulation.scenario import BaseEvent, DegradeLinks, KillNode, StallSubscribers
+from polefuse.simulation.scenario import BaseEvent, StallSubscribers
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.site_history import find_sector
 from polefuse.simulation.world.sector_world import WorldFrame
@@ -22,8 +21,6 @@ _SUBSCRIBER_RECOVERY_NS = SECOND_NS
 _NODE_RECOVERY_NS = 3 * SECOND_NS
 # A new budget or intersection must be in effect this long after its event.
 _SITE_CHANGE_NS = 5 * SECOND_NS
-# Replicas write their votes in parallel above 24 ms, and measure slightly more than is injected.
-_NEAR_ROUND_TRIP_MS = 20
 
 
 def tabulate_truth(world_frame: WorldFrame | ReplayFrame, frame: int) -> dict[str, Columns]:
@@ -91,7 +88,6 @@ def record_expectations(
             "frame": frames,
             "budget_bytes": budget_bytes,
             "multiple_faults": _count_faulty_replicas(context, resolved_nodes, offsets_ns) > 1,
-            "may_be_lost": _mark_unprovable_frames(context, resolved_nodes, offsets_ns),
             "expires_ns": capture_ns + context.site.retention_frames * FRAME_PERIOD_NS,
         },
     )
@@ -154,27 +150,3 @@ def _count_faulty_replicas(
             is_faulty[node] |= _mark_affected_frames(event, _NODE_RECOVERY_NS, offsets_ns)
     counts: NDArray[np.int64] = np.sum(list(is_faulty.values()), axis=0)
     return counts
-
-
-def _mark_unprovable_frames(
-    context: SectorContext, resolved_nodes: Mapping[int, int], offsets_ns: NDArray[np.int64]
-) -> NDArray[np.bool_]:
-    """Mark the last frames before overlapping kills of two distant replicas, if one loses data."""
-    scenario = context.scenario
-    delays_ms = [item.delay_ms for item in scenario.events if isinstance(item, DegradeLinks)]
-    round_trip_ms = np.max(scenario.cluster.zone_round_trip_ms) + 2 * max(delays_ms, default=0)
-    if round_trip_ms < _NEAR_ROUND_TRIP_MS:
-        return np.zeros(len(offsets_ns), np.bool_)
-    members = {item.node for item in context.sector.replicas}
-    events = ((context.scenario.events[index], node) for index, node in resolved_nodes.items())
-    kills = [
-        (item, node) for item, node in events if isinstance(item, KillNode) and node in members
-    ]
-    is_marked = np.zeros(len(offsets_ns), np.bool_)
-    for (loss, node), (other, other_node) in itertools.permutations(kills, 2):
-        if node != other_node and loss.disk not in ("intact", "power_loss"):
-            is_faulty = _mark_affected_frames(loss, _NODE_RECOVERY_NS, offsets_ns)
-            is_faulty &= _mark_affected_frames(other, _NODE_RECOVERY_NS, offsets_ns)
-            ages_ns = min(loss.start_offset_ns, other.start_offset_ns) - offsets_ns
-            is_marked |= is_faulty.any() & (ages_ns >= 0) & (ages_ns <= DEADLINE_NS)
-    return is_marked

@@ -11,8 +11,9 @@ from polefuse.constants import SECOND_NS
 from polefuse.replication.interface import Permit, ReadStatus
 from polefuse.simulation.memory_disk import DiskSnapshot, MemoryDisk
 from polefuse.simulation.schedules.checkers import (
+    check_agreement,
     find_violations,
-    index_first_deliveries,
+    index_served_outcomes,
     list_intact_voters,
 )
 from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
@@ -193,12 +194,19 @@ class AccidentCluster(Cluster):
             for item in trace.deliveries
             if item.time_ns < stop_ns and item.node != destroyed_node
         }
+        frames.update(
+            frame
+            for time_ns, node, answer, _ in trace.rereads
+            if time_ns < stop_ns and node != destroyed_node
+            for frame, _ in enumerate(answer.outcomes, answer.first_frame)
+        )
         rereads = _list_losses(trace.rereads, frames)
         if rereads and not all(kind.is_permanent for kind in self._accident.kinds.values()):
             # The last vote on a volume that was not mounted replaces the loss after its return.
             self.environment.run_until(self.environment.now_ns + 2 * _STORAGE_DELAY_NS)
             read_count = len(trace.rereads)
             self._reread_history(max(frames) + 1)
+            yield from check_agreement(trace)
             rereads = _list_losses(trace.rereads[read_count:], frames)
         for reread in rereads:
             yield f"a saved result is lost in {reread}"
@@ -206,14 +214,15 @@ class AccidentCluster(Cluster):
     def check_unaccepted_losses(self) -> Iterator[str]:
         """A result whose disks are both known to be lost waits for one of them, or a restore."""
         trace = self.environment.trace
-        first_deliveries = index_first_deliveries(trace)
+        served_outcomes = index_served_outcomes(trace)
         for reread in () if self._accident.is_traceless else trace.rereads:
-            delivery, time_ns = first_deliveries.get(reread.answer.first_frame), reread.time_ns
-            if reread.answer.status is ReadStatus.LOST and delivery and delivery.decision.author:
+            served, time_ns = served_outcomes.get(reread.answer.first_frame), reread.time_ns
+            is_result = served and served.outcome != OUTAGE_OUTCOME and served.time_ns < time_ns
+            if reread.answer.status is ReadStatus.LOST and served and is_result:
                 losses = [
                     item for item in trace.data_losses if item.time_ns <= time_ns < item.return_ns
                 ]
-                if not (trace.is_restored(time_ns) or list_intact_voters(trace, delivery, losses)):
+                if not (trace.is_restored(time_ns) or list_intact_voters(trace, served, losses)):
                     yield f"no restore has accepted the loss in {reread}"
 
     def check_foreign_files(self) -> Iterator[str]:

@@ -1,5 +1,6 @@
 """Checks a trace against the promises. No checker looks inside a replica."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import Final
 
@@ -12,14 +13,14 @@ from polefuse.simulation.schedules.trace import (
     OUTAGE_OUTCOME,
     DataLoss,
     Delivery,
+    ServedOutcome,
     Trace,
     get_capture_ns,
     get_frame,
 )
+from polefuse.storage.frame_set import FrameSet
 
 _MANIFEST_DELAY_NS: Final = 1500 * MILLISECOND_NS
-# A restarted node that reaches one peer is fenced for this long.
-_FENCE_NS: Final = 1500 * MILLISECOND_NS
 _MAX_BLANK_FRAMES: Final = 4
 _MAX_BLANK_FRAMES_BY_KIND: Final = {
     FaultKind.LOSE_POLES: 6,
@@ -32,6 +33,20 @@ _MAX_BLANK_FRAMES_BY_KIND: Final = {
 def index_first_deliveries(trace: Trace) -> dict[int, Delivery]:
     """Return the earliest delivery of each frame."""
     return {delivery.decision.frame: delivery for delivery in reversed(trace.deliveries)}
+
+
+def index_served_outcomes(trace: Trace) -> dict[int, ServedOutcome]:
+    """Return the earliest delivery or successful read of each frame."""
+    outcomes = [
+        ServedOutcome(item.time_ns, item.node, item.decision.frame, item.decision.outcome)
+        for item in trace.deliveries
+    ]
+    served = {item.frame: item for item in reversed(outcomes)}
+    for time_ns, node, answer, _ in trace.rereads:
+        for frame, outcome in enumerate(answer.outcomes, answer.first_frame):
+            if frame not in served or time_ns < served[frame].time_ns:
+                served[frame] = ServedOutcome(time_ns, node, frame, outcome)
+    return served
 
 
 def check_agreement(trace: Trace) -> Iterator[str]:
@@ -51,9 +66,8 @@ def check_agreement(trace: Trace) -> Iterator[str]:
 
 
 def check_validity(trace: Trace) -> Iterator[str]:
-    """A delivered outcome is the outage outcome or was proposed for that frame."""
-    for frame, delivery in index_first_deliveries(trace).items():
-        outcome = delivery.decision.outcome
+    """A served outcome is the outage outcome or was proposed for that frame."""
+    for _, _, frame, outcome in index_served_outcomes(trace).values():
         if outcome != OUTAGE_OUTCOME and trace.proposed_frames.get(outcome) != frame:
             yield f"{outcome!r} was not proposed for frame {frame}"
 
@@ -98,13 +112,18 @@ def _list_planned_revisions(delivery: Delivery) -> list[tuple[int, int]]:
 
 
 def check_durability(trace: Trace) -> Iterator[str]:
-    """A proposed outcome is synced on two disks before it is delivered."""
-    for frame, delivery in index_first_deliveries(trace).items():
-        outcome = delivery.decision.outcome
-        sync_times_ns = trace.sync_times_ns.get(outcome, {}).values()
-        disk_count = sum(time_ns <= delivery.time_ns for time_ns in sync_times_ns)
+    """An outcome is synced on two disks, each with a proof, before a stream or a read serves it."""
+    proofs, proof_index = trace.proofs, 0
+    proven_frames = defaultdict[int, FrameSet](FrameSet)  # by node
+    for time_ns, node, frame, outcome in sorted(index_served_outcomes(trace).values()):
+        while proof_index < len(proofs) and (proof := proofs[proof_index]).time_ns <= time_ns:
+            proven_frames[proof.node].add_range(proof.start, proof.stop)
+            proof_index += 1
+        disk_count = sum(item <= time_ns for item in trace.sync_times_ns.get(outcome, {}).values())
         if outcome != OUTAGE_OUTCOME and disk_count < 2:
-            yield f"frame {frame} was delivered when {disk_count} disks had synced it"
+            yield f"node {node} served frame {frame} when {disk_count} disks had synced it"
+        if (proof_count := sum(frame in frames for frames in proven_frames.values())) < 2:
+            yield f"node {node} served frame {frame} when {proof_count} disks had a proof"
 
 
 def check_stream_order(trace: Trace) -> Iterator[str]:
@@ -130,11 +149,11 @@ def check_stream_gaps(trace: Trace) -> Iterator[str]:
 
 def check_read_statuses(trace: Trace) -> Iterator[str]:
     """No read calls a saved frame missing or expires it early, and every final read succeeds."""
-    first_deliveries = index_first_deliveries(trace)
+    served_outcomes = index_served_outcomes(trace)
     retention_frames = trace.schedule.retention_frames
     for reread in trace.rereads:
         frame, status = reread.answer.first_frame, reread.answer.status
-        delivery = first_deliveries.get(frame)
+        delivery = served_outcomes.get(frame)
         true_frame = min(frame, get_frame(delivery.time_ns)) if delivery else frame
         is_wrong = {
             ReadStatus.FOUND: frame < FIRST_FRAME,
@@ -151,39 +170,39 @@ def check_read_statuses(trace: Trace) -> Iterator[str]:
 def check_lost_frames(trace: Trace) -> Iterator[str]:
     """A frame reads as lost only after a restore or with under two witnesses.
 
-    A delivered result does so only if all that remains of it are its proposers' newest votes, and
-    none of those could wait for a peer's.
+    One that was served does so only if every disk that had a proof of it then has lost data.
     """
-    first_deliveries = index_first_deliveries(trace)
+    served_outcomes = index_served_outcomes(trace)
     for reread in trace.rereads:
         if reread.answer.status is not ReadStatus.LOST:
             continue
         frame, time_ns = reread.answer.first_frame, reread.time_ns
         if not trace.is_restored(time_ns) and _count_restarted_nodes(trace, frame, time_ns) < 2:
             yield f"two processes have witnessed the frame of {reread}"
-        elif (delivery := first_deliveries.get(frame)) and delivery.decision.author:
+        elif (served := served_outcomes.get(frame)) and served.time_ns < time_ns:
             losses = [loss for loss in trace.data_losses if loss.time_ns <= time_ns]
-            nodes = list_intact_voters(trace, delivery, losses)
-            if {*nodes} - trace.proposers[delivery.decision.outcome]:
+            nodes = list_intact_voters(trace, served, losses)
+            if proof_nodes := _list_intact_provers(trace, served, losses):
+                yield f"nodes {proof_nodes} have a proof of the outcome of {reread}"
+            elif {*nodes} - trace.proposers[served.outcome]:
                 yield f"the votes of nodes {nodes} prove the result of {reread}"
-            elif any(_must_write_last(trace, node, delivery) for node in nodes):
-                yield f"one of nodes {nodes} has proposed the result of {reread} to near peers"
             elif any(_has_saved_decision(trace, losses, node, frame) for node in nodes):
                 yield f"one of nodes {nodes} has saved the decision of {reread}"
-            elif _is_stored(trace, losses, delivery, time_ns):
+            elif _is_stored(trace, losses, served, time_ns):
                 yield f"a history file holds the result of {reread}"
 
 
-def _must_write_last(trace: Trace, node: int, delivery: Delivery) -> bool:
-    """Return whether node is a witness of the frame, and has measured only short round trips."""
-    schedule, capture_ns = trace.schedule, get_capture_ns(delivery.decision.frame)
-    return not (schedule.link_delay_ns or schedule.delay_probability) and not any(
-        item.node == node and capture_ns - _FENCE_NS <= item.time_ns <= delivery.time_ns
-        for item in trace.restarts
-    )
+def _list_intact_provers(trace: Trace, served: ServedOutcome, losses: list[DataLoss]) -> set[int]:
+    """Return the nodes that saved a proof before served, and keep it through losses."""
+    return {
+        node
+        for time_ns, node, start, stop in trace.proofs
+        if start <= served.frame < stop and time_ns <= served.time_ns
+        if _is_kept(losses, node, time_ns)
+    }
 
 
-def _is_stored(trace: Trace, losses: list[DataLoss], delivery: Delivery, time_ns: int) -> bool:
+def _is_stored(trace: Trace, losses: list[DataLoss], served: ServedOutcome, time_ns: int) -> bool:
     """Return whether a node has stored the outcome, and served on until its manifest said so."""
     return any(
         item.node == node
@@ -195,17 +214,17 @@ def _is_stored(trace: Trace, losses: list[DataLoss], delivery: Delivery, time_ns
         )
         and _is_kept(losses, node, sync_ns)
         and _is_kept(losses, node, item.time_ns)
-        for node, sync_ns in trace.history_syncs[delivery.decision.outcome]
+        for node, sync_ns in trace.history_syncs[served.outcome]
         for item in trace.deliveries
     )
 
 
-def list_intact_voters(trace: Trace, delivery: Delivery, losses: list[DataLoss]) -> list[int]:
-    """Return the nodes that synced the outcome before delivery, and keep it through losses."""
+def list_intact_voters(trace: Trace, served: ServedOutcome, losses: list[DataLoss]) -> list[int]:
+    """Return the nodes that synced the outcome before it was served, and keep it through losses."""
     return [
         node
-        for node, sync_ns in trace.sync_times_ns[delivery.decision.outcome].items()
-        if sync_ns <= delivery.time_ns and _is_kept(losses, node, sync_ns)
+        for node, sync_ns in trace.sync_times_ns[served.outcome].items()
+        if sync_ns <= served.time_ns and _is_kept(losses, node, sync_ns)
     ]
 
 

@@ -97,6 +97,9 @@ class Cluster:
             trace.final_statuses = {
                 node: item.get_status() for node, item in self.processes.items()
             }
+            # A delayed message of a replaced disk can still make a member await a confirmation.
+            if time_ns < self.environment.delayed_arrival_ns + SECOND_NS:
+                continue
             if set(self.processes) <= set(self._site.members) and all(
                 _is_caught_up(status) and status.revision == self._site.revision
                 for status in trace.final_statuses.values()

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any, Final
 
-from polefuse.constants import MILLISECOND_NS
+from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.simulation.memory_disk import MemoryDisk
 from polefuse.simulation.schedules.schedule import Fault, FaultKind, Schedule, draw_duration_ns
 from polefuse.simulation.schedules.trace import Trace
@@ -25,6 +25,7 @@ class Environment:
         self.trace = Trace(schedule)
         self.active_faults: list[Fault] = []
         self.core_idle_ns = 0
+        self.delayed_arrival_ns = -SECOND_NS  # of the last message that a fault has delayed
         self.log = log
         self._end_ns = schedule.end_ns
         self._events: list[tuple[int, int, Callable[..., None], tuple[Any, ...]]] = []
@@ -68,6 +69,8 @@ class Environment:
                 arrivals_ns.append(
                     arrival_ns + (draw_duration_ns(rng, 1, 3000) if is_delayed else 0)
                 )
+                if is_delayed:
+                    self.delayed_arrival_ns = max(self.delayed_arrival_ns, arrivals_ns[-1])
         return arrivals_ns
 
 

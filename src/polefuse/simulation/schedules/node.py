@@ -22,9 +22,17 @@ from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.replica import Replica
 from polefuse.simulation.schedules.environment import Environment, ObservedDisk, ProcessKilledError
 from polefuse.simulation.schedules.schedule import FaultKind, draw_duration_ns
-from polefuse.simulation.schedules.trace import FIRST_FRAME, Delivery, Reread
+from polefuse.simulation.schedules.trace import FIRST_FRAME, Delivery, Reread, SavedProof
 from polefuse.storage.executor import Storage
-from polefuse.storage.requests import Lane, StorageCompletion, StorageRequest
+from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.requests import (
+    AcceptRecord,
+    Lane,
+    ManifestRecord,
+    StorageCompletion,
+    StorageRequest,
+    WriteVotes,
+)
 from polefuse.storage.values import EpochSettings, Owner
 
 _EARLIEST_CLOSE_NS: Final = 40 * MILLISECOND_NS
@@ -64,6 +72,7 @@ class NodeProcess:
         self._read_callbacks: dict[int, Callable[[ReadAnswer], None] | None] = {}
         identity = Owner(node, environment.rng.getrandbits(63))
         self.worker_load = WorkerLoad()
+        self.worker_load.utilization = environment.trace.schedule.utilization
         self.replica = Replica(
             identity, 0, FIRST_FRAME, target, self._read_clocks(), self.worker_load
         )
@@ -181,10 +190,25 @@ class NodeProcess:
     def _execute_batch(self, queue: list[StorageRequest], request_count: int) -> None:
         if self._is_running:
             for completion in self._storage.execute_requests(queue[:request_count]):
+                if isinstance(completion.request, WriteVotes) and completion.error is None:
+                    self._record_proofs(completion.request)
                 self.deliver_input(self.replica.complete_storage, completion)
             del queue[:request_count]
             if queue:
                 self._schedule_batch(queue)
+
+    def _record_proofs(self, request: WriteVotes) -> None:
+        frames = FrameSet()
+        for record in request.records:
+            if isinstance(record, AcceptRecord) and record.has_proven_result:
+                frames.add_range(record.span.start, record.span.stop)
+            elif isinstance(record, ManifestRecord):
+                stored = FrameSet(record.stored_bounds).subtract(FrameSet(record.lost_bounds))
+                for start, stop in stored.list_ranges():
+                    frames.add_range(max(start, record.expiry_frame), stop)
+        self._environment.trace.proofs += [
+            SavedProof(self._environment.now_ns, self.node, *item) for item in frames.list_ranges()
+        ]
 
     def _record_decision(self, decision: Decision) -> None:
         environment, rng = self._environment, self._environment.rng

@@ -14,6 +14,9 @@ INITIAL_MEMBERS: Final = (0, 1, 2)
 WARM_UP_NS: Final = 3 * SECOND_NS // 2
 DISTANT_LINK_DELAY_NS: Final = 15 * MILLISECOND_NS
 _DISTANT_SHARE: Final = 0.25
+# A failover would make such a worker busy, and its voters send receipts.
+BUSY_UTILIZATION: Final = 0.6
+_BUSY_SHARE: Final = 0.25
 _UNLIMITED_RETENTION_FRAMES: Final = 10**9
 
 
@@ -78,6 +81,7 @@ class Schedule:
     delay_probability: float = 0.0  # of an extra delay of up to 3 s, which reorders messages
     link_delay_ns: int = 0  # added to every message
     input_cost_ns: int = 0  # of each input to a replica, on one core that all nodes share
+    utilization: float = 0.0  # of every worker, by which its replica judges its load
     outcome_bytes: int = 0  # the size to which outcomes are padded
     retention_frames: int = _UNLIMITED_RETENTION_FRAMES
 
@@ -99,11 +103,13 @@ def draw_duration_ns(rng: Random, shortest_ms: float, longest_ms: float) -> int:
 
 
 def draw_distance(schedule: Schedule) -> Schedule:
-    """Return schedule, for a quarter of the seeds with distant nodes if it has several faults."""
-    is_distant = Random(f"distance {schedule.seed}").random() < _DISTANT_SHARE
-    if schedule.is_single_fault or not is_distant:
+    """Return schedule. Of those with several faults, 25% get distant nodes, and 25% busy ones."""
+    if schedule.is_single_fault:
         return schedule
-    return replace(schedule, link_delay_ns=DISTANT_LINK_DELAY_NS)
+    if Random(f"load {schedule.seed}").random() < _BUSY_SHARE:
+        schedule = replace(schedule, utilization=BUSY_UTILIZATION)
+    is_distant = Random(f"distance {schedule.seed}").random() < _DISTANT_SHARE
+    return replace(schedule, link_delay_ns=DISTANT_LINK_DELAY_NS) if is_distant else schedule
 
 
 def generate_schedule(seed: int) -> Schedule:

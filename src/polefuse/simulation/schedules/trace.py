@@ -44,6 +44,24 @@ class Reread(NamedTuple):
     is_final: bool
 
 
+class ServedOutcome(NamedTuple):
+    """The first time at which a live stream or a read has served the outcome of a frame."""
+
+    time_ns: int
+    node: int
+    frame: int
+    outcome: bytes
+
+
+class SavedProof(NamedTuple):
+    """At time_ns, the vote log of node proves [start, stop), or lists those frames as stored."""
+
+    time_ns: int
+    node: int
+    start: int
+    stop: int
+
+
 class Restart(NamedTuple):
     """A start of node other than its first. With is_final, its destruction."""
 
@@ -68,6 +86,7 @@ class Trace:
     schedule: Schedule
     deliveries: list[Delivery] = field(default_factory=list)
     rereads: list[Reread] = field(default_factory=list)
+    proofs: list[SavedProof] = field(default_factory=list)
     restarts: list[Restart] = field(default_factory=list)
     data_losses: list[DataLoss] = field(default_factory=list)
     proposed_frames: dict[bytes, int] = field(default_factory=dict)  # by outcome
