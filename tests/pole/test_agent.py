@@ -1,5 +1,6 @@
 import pytest
-from msgspec.structs import replace
+from msgspec import defstruct, msgpack
+from msgspec.structs import fields, replace
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.pole.agent import PoleAgent
@@ -8,6 +9,7 @@ from polefuse.wire.crypto import PoleKey
 from polefuse.wire.downlink import (
     GRANT_TYPE,
     DownlinkSealer,
+    HelloReply,
     decode_grant_records,
     encode_downlink_body,
     open_downlink,
@@ -191,3 +193,28 @@ def test_pole_whose_key_two_agents_use_is_ignored_and_named():
     outcomes = cluster.run_frames(200)[-10:]
     assert list_fused_poles(outcomes) == set(range(8)) and not outcomes[-1].is_incomplete[0]
     assert not cluster.get_status().blind_poles
+
+
+def test_pole_learns_its_pose_and_then_a_new_survey():
+    cluster = start_cluster()
+    first, *others = cluster.settings.sector.intersections
+    pole = first.poles[0]
+    assert cluster.agents[pole.id].pose == (pole.latitude, pole.longitude, pole.heading_deg)
+    poles = (replace(pole, heading_deg=13.0), *first.poles[1:])
+    cluster.change_sector(intersections=(replace(first, poles=poles), *others))
+    cluster.run_frames(100)
+    assert cluster.agents[pole.id].pose == (pole.latitude, pole.longitude, 13)
+
+
+def test_pole_of_protocol_4_is_served(monkeypatch):
+    previous_reply = defstruct(
+        "Reply", [(item.name, item.type) for item in fields(HelloReply)[:6]], array_like=True
+    )
+    monkeypatch.setattr("polefuse.wire.hello._TYPE", 0x18)
+    cluster = start_cluster()
+    replies = [
+        open_downlink(PoleKey(cluster.keys[item.pole]), item.datagram, header)
+        for item in cluster.downlink
+        if (header := parse_downlink_header(item.datagram)).datagram_type != GRANT_TYPE
+    ]
+    assert list_uploads(cluster, 0) and msgpack.decode(replies[0], type=previous_reply).replicas

@@ -276,6 +276,7 @@ class PoleAgent:
         sent = None if frame is None else self._hellos.take_hello(frame)
         if self._revisions.accept_reply(now[0], reply, sent):
             self.replicas, self._preferred_hashes = reply.replicas, reply.bundle_hashes
+            self.pose = reply.pose or self.pose
         elif self._revisions.is_in_doubt:
             self._hellos.request_hello()
         self._select_bundle()

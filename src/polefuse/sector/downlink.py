@@ -234,8 +234,9 @@ class Downlink:
     ) -> bytes:
         revision, addresses = self._settings.revision, self._settings.addresses
         hashes = self._bundles.list_hashes(self._settings)
+        end_frame, pose = self._long_tag_end_frame, self._settings.pole_poses.get(pole)
         reply = HelloReply(
-            hello_frame, arrival_ns, time_ns, hashes, revision, addresses, self._long_tag_end_frame
+            hello_frame, arrival_ns, time_ns, hashes, revision, addresses, end_frame, pose
         )
         key, body = self._sessions.by_pole[pole].key, encode_downlink_body(reply)
         return self._sealer.seal_datagram(key, HELLO_REPLY_TYPE, boot_id, pole, 0, body)

@@ -49,6 +49,12 @@ class SectorSettings:
         return [pole.id for pole in self.sector.poles]
 
     @functools.cached_property
+    def pole_poses(self) -> dict[int, tuple[float, float, float]]:
+        """By pole ID: the latitude, the longitude and heading_deg."""
+        poles = self.sector.poles
+        return {pole.id: (pole.latitude, pole.longitude, pole.heading_deg) for pole in poles}
+
+    @functools.cached_property
     def extra_header_bytes(self) -> int:
         return compute_extra_header_bytes(address.host for address in self.addresses)
 

@@ -58,6 +58,7 @@ class HelloReply(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     revision: int  # of the site; see polefuse.pole.site_revision
     replicas: tuple[ReplicaAddress, ...]
     long_tag_end_frame: int = 0  # the uploads of earlier frames need LONG_UPLOAD_TAG_BYTES
+    pose: tuple[float, float, float] | None = None  # the pole's latitude, longitude and heading_deg
 
 
 encode_downlink_body: Final = msgspec.msgpack.Encoder().encode
