@@ -112,6 +112,28 @@ def test_packets_fill_the_narrower_path_of_the_two_ends(limits, expected_wire_by
     assert link.deliveries == [(530, payload)]
 
 
+@pytest.mark.parametrize("limit", [1448, MAX_PACKET_BYTES])
+def test_messages_pass_while_the_path_mtu_is_lower_and_packets_grow_afterwards(limit):
+    link, payloads = Link(one_way_ms=5, packet_limits=(limit, limit)), []
+
+    def exchange_messages(count):
+        for end in [0, 1] * count:
+            payloads.append(link.random.randbytes(30_000))
+            assert link.send_message(payloads[-1], end)
+            link.advance_time(50)
+
+    link.alter_packet = lambda packet: [packet] * (len(packet) + IP_UDP_HEADER_BYTES <= 1280)
+    exchange_messages(50)
+    delays_ms = [time_ms - 500 - 50 * payloads.index(item) for time_ms, item in link.deliveries]
+    assert len(delays_ms) == 100 and max(delays_ms) < 300 and set(delays_ms[6:]) == {5}
+    link.alter_packet = lambda packet: [packet]
+    exchange_messages(15)
+    link.sent_packets.clear()
+    exchange_messages(1)
+    assert not any(100 < len(packet) <= 1280 for packet in link.sent_packets)
+    assert sorted(item for _, item in link.deliveries) == sorted(payloads)
+
+
 def test_busy_worker_without_a_peer_probes_early_only_after_a_loss():
     link = Link()
     link.endpoints[0].is_peer_missing = link.endpoints[0].is_busy = True

@@ -12,6 +12,10 @@ missing.
 Every block also tells the peer which packets are still missing, and the peer sends those again. So
 that the loss of a whole block is noticed, an empty probe follows the last unacknowledged block.
 
+The path MTU can fall without an ICMP error. If all packets of a block are lost, it is repeated in
+packets of 1,200 bytes, which the following blocks use too. A padded probe then tests the full size
+every second, and its acknowledgement restores it.
+
 State of the link:
 - Normal. Parity packets: 1. Probe after: 128 ms, or 500 ms after heartbeats alone.
 - Either worker saw a loss in the last minute, or the sender misses one of its peers. Parity

@@ -20,6 +20,8 @@ from polefuse.wire.crypto import FULL_TAG_BYTES
 BLOCK_HEADER: Final = struct.Struct("<QQI")
 PACKET_HEADER: Final = struct.Struct(BLOCK_HEADER.format + "B")  # with the index of the shard
 _HEADER_BYTES: Final = BLOCK_HEADER.size
+# Added to that size if the block is split by MIN_PACKET_BYTES, instead of its channel's limit.
+REDUCED_FLAG: Final = 1 << 31
 # The range of a channel's limit on the UDP payload. The maximum is that of jumbo frames over IPv6.
 MIN_PACKET_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
 MAX_PACKET_BYTES: Final = 8952
@@ -72,11 +74,15 @@ def seal_block(
     content: bytes,
     is_protected: bool,
     max_packet_bytes: int = MIN_PACKET_BYTES,
+    is_reduced: bool = False,
 ) -> tuple[bytes, int]:
     """Return the concatenated packets of up to MAX_BLOCK_BYTES of content, and the size of each."""
     if len(content) > MAX_BLOCK_BYTES:
         raise ValueError(f"content has {len(content)} bytes, expected at most {MAX_BLOCK_BYTES}")
-    block = BLOCK_HEADER.pack(channel_id, sequence, len(content)) + content
+    block = (
+        BLOCK_HEADER.pack(channel_id, sequence, len(content) | is_reduced * REDUCED_FLAG) + content
+    )
+    max_packet_bytes = MIN_PACKET_BYTES if is_reduced else max_packet_bytes
     size, packet_bytes = _seal_packets(cipher, block, is_protected, max_packet_bytes, _PACKETS)
     return bytes(_PACKETS_VIEW[:size]), packet_bytes
 

@@ -19,12 +19,15 @@ from polefuse.server.transport.blocks import (
     MAX_BLOCK_BYTES,
     MAX_PACKET_BYTES,
     MIN_PACKET_BYTES,
+    PACKET_HEADER,
+    REDUCED_FLAG,
     REPAIRED,
     add_packets,
     create_assembly,
     seal_block,
 )
 from polefuse.server.transport.erasure_code import MAX_SHARD_COUNT
+from polefuse.wire.crypto import FULL_TAG_BYTES
 
 # An empty block follows the last unacknowledged one, so that the peer notices its complete loss.
 # The delay doubles with each probe. Endpoint chooses the first.
@@ -35,6 +38,11 @@ _PERIODIC_PROBE_DELAY_NS: Final = 500 * MILLISECOND_NS
 # Without an acknowledgement for this long, the channel refuses messages until a probe is answered.
 _ACKNOWLEDGEMENT_TIMEOUT_NS: Final = SECOND_NS
 _BLOCKED_PROBE_COUNT: Final = 12
+# While packets are reduced to MIN_PACKET_BYTES, a padded block tests the path MTU at this period.
+_MTU_PROBE_PERIOD_NS: Final = SECOND_NS
+# Later blocks postpone a probe, but may all exceed the path MTU. A block with larger packets than
+# MIN_PACKET_BYTES therefore gets a probe once it is unacknowledged for this long.
+_LARGE_BLOCK_PROBE_AGE_NS: Final = 150 * MILLISECOND_NS
 _MAX_UNACKNOWLEDGED_BYTES: Final = 2 << 20
 # These bound a report, and the space that a block must leave for it.
 _MAX_SEQUENCE_SPAN: Final = 512
@@ -65,10 +73,12 @@ class _Block(msgspec.Struct, array_like=True, gc=False):
     missing: dict[int, bytes]  # by earlier sequence number, the indices of the shards it has
     needs_reply: bool
     has_recent_loss: bool
+    padding: bytes = b""
 
 
 class _SentBlock(msgspec.Struct, gc=False):
     sent_ns: int
+    content: bytes
     burst: Burst
     last_sequence: int  # the highest in use when this block was last sent
 
@@ -97,6 +107,9 @@ class Channel:
         self._max_block_bytes = min(remote.max_block_bytes, MAX_BLOCK_BYTES - _MAX_REPORT_BYTES)
         path_bytes = min(local.max_packet_bytes, remote.max_packet_bytes, MAX_PACKET_BYTES)
         self._max_packet_bytes = max(path_bytes, MIN_PACKET_BYTES)
+        # Whether the path MTU may have fallen, so that packets are limited to MIN_PACKET_BYTES.
+        self._is_reduced = False
+        self._mtu_probe_ns, self._mtu_probe_sequence = 0, -1
         self._queued_blocks: list[list[SectorMessage]] = []
         self._free_bytes = 0  # in the last of them
         self._repeated_bursts: list[Burst] = []
@@ -104,8 +117,9 @@ class Channel:
         self._unacknowledged_bytes = self._queued_bytes = 0
         self._failed_sequence = 0  # the highest in use when the channel last timed out
         self._probe_ns, self._probe_delay_ns = 0, MIN_PROBE_DELAY_NS
+        self._overdue_probe_ns = 0  # the earliest time of the next one
         self._is_reply_pending = self._has_urgent_message = False
-        # By sequence number, the content size and the assembly of each incomplete block.
+        # By sequence number, the size in the header and the assembly of each incomplete block.
         self._assemblies: dict[int, tuple[int, bytearray]] = {}
         self._missing_sequences: set[int] = set()
 
@@ -144,13 +158,15 @@ class Channel:
         is_overdue = self._expire_blocks(now_ns)
         if bursts or self._has_urgent_message or (is_protected and self._queued_blocks):
             self._probe_delay_ns = probe_delay_ns
-            self._probe_ns = now_ns + self._probe_delay_ns
+            self._probe_ns = now_ns + self._probe_delay_ns * (not self._take_overdue_probe(now_ns))
         elif self._queued_blocks:
             self._probe_ns = min(self._probe_ns, now_ns + _PERIODIC_PROBE_DELAY_NS)
         self._has_urgent_message = False
         for messages in self._queued_blocks:
-            burst = self._seal_block(messages, is_overdue, has_loss, is_protected)
-            self._unacknowledged[self.sent_sequence] = _SentBlock(now_ns, burst, self.sent_sequence)
+            content = _encode_block(self._create_block(messages, is_overdue, has_loss))
+            sequence = self.sent_sequence
+            burst = self._seal_content(sequence, content, is_protected, self._is_reduced)
+            self._unacknowledged[sequence] = _SentBlock(now_ns, content, burst, sequence)
             self._unacknowledged_bytes += len(burst[0])
             bursts.append(burst)
         self._queued_blocks.clear()
@@ -159,19 +175,26 @@ class Channel:
             self._probe_delay_ns = min(2 * self._probe_delay_ns, MAX_PROBE_DELAY_NS)
             self._probe_ns = now_ns + self._probe_delay_ns
         if is_probe_due or self._is_reply_pending:
-            bursts.append(self._seal_block([], is_probe_due, has_loss, is_protected=False))
+            content = _encode_block(self._create_block([], is_probe_due, has_loss))
+            bursts.append(self._seal_content(self.sent_sequence, content, False, self._is_reduced))
+        if not self._is_reduced:
+            self._mtu_probe_ns = now_ns + _MTU_PROBE_PERIOD_NS
+        elif self.is_confirmed and now_ns >= self._mtu_probe_ns:
+            self._mtu_probe_ns = now_ns + _MTU_PROBE_PERIOD_NS
+            bursts.append(self._seal_mtu_probe(has_loss))
         self.deadline_ns = self._probe_ns
         return bursts
 
     def receive_packets(
-        self, sequence: int, content_bytes: int, buffer: bytes, start: int
+        self, sequence: int, size_field: int, buffer: bytes, start: int
     ) -> tuple[int, list[SectorMessage]]:
         """Take the untrusted packets of one block from start in buffer.
 
         Returns their end and, exactly once, the messages of the block if they complete it.
         """
-        known, max_bytes = self._assemblies.pop(sequence, None), self._max_packet_bytes
-        if known and known[0] == content_bytes:
+        known, content_bytes = self._assemblies.pop(sequence, None), size_field & ~REDUCED_FLAG
+        max_bytes = MIN_PACKET_BYTES if size_field & REDUCED_FLAG else self._max_packet_bytes
+        if known and known[0] == size_field:
             assembly = known[1]
         else:
             assembly = create_assembly(content_bytes, max_bytes)
@@ -181,7 +204,7 @@ class Channel:
         if result == FORGED or not is_new:
             return end, []
         if result == INCOMPLETE:
-            self._assemblies[sequence] = content_bytes, assembly
+            self._assemblies[sequence] = size_field, assembly
             if len(self._assemblies) > _MAX_INCOMPLETE_BLOCKS:
                 del self._assemblies[next(iter(self._assemblies))]
             return end, []
@@ -196,20 +219,59 @@ class Channel:
         self.deadline_ns = 0 if has_output else self._probe_ns
         return end, block.messages
 
-    def _seal_block(
-        self, messages: list[SectorMessage], needs_reply: bool, has_loss: bool, is_protected: bool
-    ) -> Burst:
+    def _create_block(
+        self, messages: list[SectorMessage], needs_reply: bool, has_loss: bool
+    ) -> _Block:
         self.sent_sequence = sequence = self.sent_sequence + 1
         self._is_reply_pending, missing = False, {}
         for number in self._missing_sequences:
             flags = self._assemblies.get(number, (0, b""))[1][:MAX_SHARD_COUNT]
             missing[number] = bytes([index for index, flag in enumerate(flags) if flag])
         oldest = next(iter(self._unacknowledged), sequence)
-        block = _Block(messages, oldest, self.received_sequence, missing, needs_reply, has_loss)
-        cipher, content = self._local_cipher.handle, _encode_block(block)
+        return _Block(messages, oldest, self.received_sequence, missing, needs_reply, has_loss)
+
+    def _seal_content(
+        self, sequence: int, content: bytes, is_protected: bool, is_reduced: bool
+    ) -> Burst:
+        cipher, max_bytes = self._local_cipher.handle, self._max_packet_bytes
         return seal_block(
-            cipher, self._remote_id, sequence, content, is_protected, self._max_packet_bytes
+            cipher, self._remote_id, sequence, content, is_protected, max_bytes, is_reduced
         )
+
+    def _seal_mtu_probe(self, has_loss: bool) -> Burst:
+        """Return an empty block whose packets are full, unless its report nearly fills them."""
+        block = self._create_block([], True, has_loss)
+        content_bytes = self._max_packet_bytes - PACKET_HEADER.size - FULL_TAG_BYTES
+        # The length of the padding takes one more byte to encode.
+        block.padding = bytes(max(content_bytes - len(_encode_block(block)) - 1, 0))
+        burst = self._seal_content(self.sent_sequence, _encode_block(block), False, False)
+        if burst[1] == self._max_packet_bytes:
+            self._mtu_probe_sequence = self.sent_sequence
+        return burst
+
+    def _take_overdue_probe(self, now_ns: int) -> bool:
+        """Return whether a large block needs a probe, at most once per MAX_PROBE_DELAY_NS."""
+        for sent in self._unacknowledged.values() if now_ns >= self._overdue_probe_ns else ():
+            if now_ns - sent.sent_ns < _LARGE_BLOCK_PROBE_AGE_NS:
+                break
+            if sent.burst[1] > MIN_PACKET_BYTES:
+                self._overdue_probe_ns = now_ns + MAX_PROBE_DELAY_NS
+                return True
+        return False
+
+    def _reduce_packets(self) -> None:
+        self._is_reduced, self._mtu_probe_sequence = self._max_packet_bytes > MIN_PACKET_BYTES, -1
+
+    def _repeat_block(self, sequence: int, sent: _SentBlock, known_indices: bytes) -> Burst:
+        """Return the packets that the peer lacks, or smaller ones if the path MTU may be lower."""
+        packets, size = sent.burst
+        if size > MIN_PACKET_BYTES and (self._is_reduced or not known_indices):
+            self._reduce_packets()
+            sent.burst = self._seal_content(sequence, sent.content, True, True)
+            self._unacknowledged_bytes += len(sent.burst[0]) - len(packets)
+            return sent.burst
+        starts = [at for at in range(0, len(packets), size) if at // size not in known_indices]
+        return b"".join([packets[start : start + size] for start in starts]) or packets, size
 
     def _expire_blocks(self, now_ns: int) -> bool:
         """Give up on a silent peer. Return whether an acknowledgement should be requested."""
@@ -223,6 +285,7 @@ class Channel:
                 )
             self.is_confirmed, self._failed_sequence = False, self.sent_sequence
             self._unacknowledged, self._unacknowledged_bytes = {}, 0
+            self._reduce_packets()
             return True
         return False
 
@@ -238,18 +301,17 @@ class Channel:
         self.received_sequence, self.peer_has_loss = sequence, block.has_recent_loss
 
     def _apply_report(self, report: _Block) -> None:
+        if report.received_sequence == self._mtu_probe_sequence:
+            self._is_reduced = False
         for sequence, sent in list(self._unacknowledged.items()):
             if sequence > report.received_sequence:
                 break
-            packets, size = sent.burst
             if sequence not in report.missing:
                 del self._unacknowledged[sequence]
-                self._unacknowledged_bytes -= len(packets)
+                self._unacknowledged_bytes -= len(sent.burst[0])
             elif report.received_sequence > sent.last_sequence:
                 sent.last_sequence, known = self.sent_sequence, report.missing[sequence]
-                starts = [at for at in range(0, len(packets), size) if at // size not in known]
-                repeated = b"".join([packets[start : start + size] for start in starts])
-                self._repeated_bursts.append((repeated or packets, size))
+                self._repeated_bursts.append(self._repeat_block(sequence, sent, known))
         if report.received_sequence > self._failed_sequence:
             self.is_confirmed = True
             if not self._unacknowledged:

@@ -5,7 +5,7 @@ from typing import Final, Generic, TypeVar
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.replication.limits import NEVER_NS
-from polefuse.server.transport.blocks import BLOCK_HEADER, MAX_BLOCK_BYTES
+from polefuse.server.transport.blocks import BLOCK_HEADER, MAX_BLOCK_BYTES, REDUCED_FLAG
 from polefuse.server.transport.channel import (
     MAX_PROBE_DELAY_NS,
     MIN_PROBE_DELAY_NS,
@@ -85,12 +85,13 @@ class Endpoint(Generic[Peer]):
         """Return the messages that the untrusted, concatenated packets complete."""
         received, start, end, self._has_changes = [], -1, 0, True
         while start < end < len(packets) - _HEADER_BYTES:
-            channel_id, sequence, content_bytes = BLOCK_HEADER.unpack_from(packets, start := end)
+            channel_id, sequence, size_field = BLOCK_HEADER.unpack_from(packets, start := end)
+            content_bytes = size_field & ~REDUCED_FLAG
             if channel_id not in self._peers or not 0 < content_bytes <= MAX_BLOCK_BYTES:
                 break
             channel = self.channels[peer := self._peers[channel_id]]
             previous_count = channel.loss_count
-            end, messages = channel.receive_packets(sequence, content_bytes, packets, start)
+            end, messages = channel.receive_packets(sequence, size_field, packets, start)
             if messages:
                 received.append((peer, messages))
             if channel.loss_count != previous_count:
