@@ -1,6 +1,7 @@
 """A range_m beyond 40 m, with the detections of a camera that faces the west leg."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.pole.detectors import RoadUser, list_nothing
 from tests.support.sector.long_range import (
@@ -9,7 +10,7 @@ from tests.support.sector.long_range import (
     run_results,
     start_cluster,
 )
-from tests.support.sector_cluster import RADIO_DELAY_NS, list_overruns
+from tests.support.sector_cluster import RADIO_DELAY_NS, Cluster, list_overruns
 
 SPEED_M_S, SPACING_M = 12, 48
 
@@ -96,6 +97,32 @@ def test_distant_lane_beside_the_view_is_unobserved(field_m):
     cluster = start_cluster(list_inbound_cars, (), field_m=field_m)
     result = run_results(cluster, 150)[-1]
     assert [is_unobserved(result, -100, y_m) for y_m in (-11, -3, 5.5)] == [1, 0, 1]
+
+
+def test_range_that_the_bundle_cannot_code_leaves_only_the_far_cells_unobserved():
+    cluster = Cluster("dense")
+    first, second = cluster.settings.sector.intersections
+    cluster.change_sector(intersections=(replace(first, range_m=150.0), second))
+    cluster.run_frames(60)
+    for result in run_results(cluster, 10):
+        assert not result.is_incomplete and not result.impaired_poles
+
+
+def test_declared_field_vouches_for_nothing_beyond_the_range_of_the_code(monkeypatch):
+    monkeypatch.setattr("polefuse.planner.ranges.has_long_range_code", lambda _: False)
+    field_m = (-220 - 20j, 20 - 20j, 20 + 20j, -220 + 20j)
+    result = run_results(start_cluster(list_nothing, WEST_APPROACH, 200.0, field_m), 60)[-1]
+    assert [is_unobserved(result, x_m, -3) for x_m in (-185, -165, -120, -20)] == [1, 1, 0, 0]
+
+
+@pytest.mark.parametrize("velocity_m_s", [-1.5 + 0j, 1.5 + 0j])
+def test_bus_whose_end_overlaps_the_end_of_an_approach_is_listed(velocity_m_s):
+    def list_bus(time_s):
+        remaining_s = max(12 - time_s, 0)
+        return [RoadUser("bus", -74 - 3j - velocity_m_s * remaining_s)]
+
+    cluster = start_cluster(list_bus, (((-70, -7), (-10, -7), (-10, 0), (-70, 0)),))
+    assert all(len(list_confident(result)) == 1 for result in run_results(cluster, 100)[70:])
 
 
 def test_distant_vehicles_form_no_hazard():

@@ -74,13 +74,28 @@ def is_near_approach(area: Any, x_m: float, y_m: float, margin_m: float) -> bool
 
 
 @internal_kernel
-def is_in_area(area: Any, x_m: float, y_m: float, length_m: float) -> bool:
-    """Return whether area lists a vehicle of length_m. Its position has the origin of area."""
+def is_in_area(area: Any, x_m: float, y_m: float, range_gap_m: float, edge_gap_m: float) -> bool:
+    """Return whether a point is within range_gap_m of the range and edge_gap_m of an approach.
+
+    The point has the origin of area.
+    """
     x_m, y_m = x_m - area.x_m, y_m - area.y_m
     distance_m = math.sqrt(x_m * x_m + y_m * y_m)
-    if not distance_m <= area.range_m + max(_RANGE_MARGIN_M, length_m / 2):
+    if not distance_m <= area.range_m + max(_RANGE_MARGIN_M, range_gap_m):
         return False
-    return is_near_approach(area, x_m, y_m, _EDGE_MARGIN_M + _EDGE_MARGIN_PER_M * distance_m)
+    margin_m = edge_gap_m + _EDGE_MARGIN_M + _EDGE_MARGIN_PER_M * distance_m
+    return is_near_approach(area, x_m, y_m, margin_m)
+
+
+@internal_kernel
+def _overlaps_area(area: Any, box: Any) -> bool:
+    """Return whether the centre, the front or the rear of box, of ESTIMATE_DTYPE, is in area."""
+    for share in (0.0, 0.5, -0.5):
+        offset_m = share * box.length_m
+        x_m, y_m = box.x_m + offset_m * box.cosine, box.y_m + offset_m * box.sine
+        if is_in_area(area, x_m, y_m, box.length_m / 2 - abs(offset_m), 0.0):
+            return True
+    return False
 
 
 @kernel
@@ -108,11 +123,8 @@ def add_distant_objects(
             count += 1
         if area_index < len(areas) and areas[area_index].intersection_row == row:
             for index in candidates[:candidate_count]:
-                box = slots[index].estimate
-                merged[count] = index
-                count += listing_rows[index] != row and is_in_area(
-                    areas[area_index], box.x_m, box.y_m, box.length_m
-                )
+                box, merged[count] = slots[index].estimate, index
+                count += listing_rows[index] != row and _overlaps_area(areas[area_index], box)
             area_index += 1
         merged_offsets[row + 1] = count
     return merged_offsets, merged[:count]

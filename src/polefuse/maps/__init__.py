@@ -18,8 +18,9 @@ has dropped it.
 - Pedestrians, hazards, counts and conflicts stay within 40 m.
 - What no sensor is known to see is in the unobserved area, in cells of 6 m. Beyond the range and
   the approaches, that area means nothing.
-- A `dense` bundle, and agents of version 0.2.0, cannot encode ranges over 150 m from the pole. If
-  that is too short, the results are incomplete, with the reason `out_of_range`.
+- A `dense` bundle, and agents of version 0.2.0, cannot encode ranges over 150 m from the pole. What
+  lies further from every pole is unobserved. If that comes within 60 m of the centre (40 m at the
+  default range), the results are incomplete, with the reason `out_of_range`.
 
 The API
 -------

@@ -8,7 +8,8 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import PEDESTRIAN, SCORED_RADIUS_M
+from polefuse.codec.detection_tokens import CLASS_SIZES_M
+from polefuse.constants import CLASS_COUNT, PEDESTRIAN, SCORED_RADIUS_M
 from polefuse.fusion.distant_areas import DistantAreas, is_in_area
 from polefuse.fusion.interface import SlotView
 from polefuse.jit import kernel
@@ -36,8 +37,11 @@ def describe_distant_targets(
         x_m, y_m = slots.states[slot, 0], slots.states[slot, 1]
         if features["outside_distance"] == 0 or slots.class_probabilities[slot, PEDESTRIAN] > 0.5:
             continue
+        half_length_m = 0.0  # The slots have no heading, so a vehicle may extend in any direction.
+        for index in range(CLASS_COUNT):
+            half_length_m += slots.class_probabilities[slot, index] * CLASS_SIZES_M[0, index] / 2
         for area in areas:
-            if is_in_area(area, x_m, y_m, 2 * _LEAD_M):
+            if is_in_area(area, x_m, y_m, _LEAD_M, half_length_m):
                 is_new = features["outside_distance"] >= 1
                 count = _DISTANT_WEIGHT * slots.existence[slot] * is_new
                 object_counts[area.intersection_row] += count

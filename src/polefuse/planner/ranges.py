@@ -17,6 +17,8 @@ from polefuse.wire.plan import Plan
 _MAX_FITTED_RANGE_M: Final = 100
 _MAX_CODED_RANGE_M: Final = 150
 _TRACKING_MARGIN_M: Final = 10.0
+# It encloses the square of the coverage map. The cells beyond it follow RangeCoverage.limits_m.
+_NEAR_RADIUS_M: Final = 60.0
 
 
 class PoleRanges(NamedTuple):
@@ -34,9 +36,9 @@ def _list_published_ranges_m(layout: SectorLayout) -> NDArray[np.float64]:
     return ranges_m[layout.pole_intersection_rows]
 
 
-def _compute_far_edges_m(layout: SectorLayout) -> NDArray[np.float64]:
+def _compute_far_edges_m(layout: SectorLayout, max_radius_m: float = np.inf) -> NDArray[np.float64]:
     offsets_xy_m = layout.pole_xy_m - layout.intersection_xy_m[layout.pole_intersection_rows]
-    radii_m = np.maximum(_list_published_ranges_m(layout), SCORED_RADIUS_M)
+    radii_m = np.clip(_list_published_ranges_m(layout), SCORED_RADIUS_M, max_radius_m)
     return np.asarray(np.hypot(*offsets_xy_m.T) + radii_m)
 
 
@@ -76,21 +78,28 @@ def remove_long_ranges(plan: Plan, is_legacy: NDArray[np.bool_]) -> Plan:
 
 
 class RangeCoverage:
-    """Tracks which poles can code their whole intersection under their newest grant.
+    """Tracks how far each pole can code its tokens under its newest grant.
 
     Attributes:
-        is_out_of_range: [pole], no pole of its intersection can.
+        is_out_of_range: [pole], no pole of its intersection can code it up to _NEAR_RADIUS_M.
+        limits_m: [pole], the range that it can code, or infinity if that covers its intersection.
+            A change replaces the array.
     """
 
     def __init__(self, layout: SectorLayout) -> None:
-        is_near = _compute_far_edges_m(layout) <= _MAX_CODED_RANGE_M
-        self._rows, self._distant_poles = layout.pole_intersection_rows, np.flatnonzero(~is_near)
-        self._is_covering = is_near
+        is_limited = _compute_far_edges_m(layout) > _MAX_CODED_RANGE_M
+        self._rows, self._distant_poles = layout.pole_intersection_rows, np.flatnonzero(is_limited)
+        self._is_near = _compute_far_edges_m(layout, _NEAR_RADIUS_M) <= _MAX_CODED_RANGE_M
+        self.limits_m = np.where(is_limited, _MAX_CODED_RANGE_M, np.inf)
         self.is_out_of_range = np.zeros(layout.pole_count, np.bool_)
 
     def record_plan(self, plan: Plan) -> None:
-        """Update is_out_of_range with the decided grants of a frame."""
+        """Update the attributes with the decided grants of a frame."""
         if len(self._distant_poles):
             poles = self._distant_poles[plan.byte_limits[self._distant_poles] > 0]
-            self._is_covering[poles] = plan.is_long_range[poles]
-            self.is_out_of_range = ~np.isin(self._rows, self._rows[self._is_covering])
+            limits_m = np.where(plan.is_long_range[poles], np.inf, _MAX_CODED_RANGE_M)
+            if (limits_m != self.limits_m[poles]).any():
+                self.limits_m = self.limits_m.copy()
+                self.limits_m[poles] = limits_m
+            is_covering = self._is_near | np.isinf(self.limits_m)
+            self.is_out_of_range = ~np.isin(self._rows, self._rows[is_covering])

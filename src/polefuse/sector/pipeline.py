@@ -384,6 +384,7 @@ class SectorPipeline:
     ) -> SectorOutcome:
         layout, is_incomplete = self.layout, fused.is_incomplete
         self.coverage_maps.fields.set_pose_errors(self.fusion.calibration.get_pose_errors())
+        self.coverage_maps.fields.set_range_limits(self._range_coverage.limits_m)
         impairments, unobserved = self.coverage_maps.build_tables(
             frame, evidence.reasons, self.is_departed, is_incomplete
         )

@@ -47,6 +47,7 @@ DISTANT_MAP: Final = np.dtype(
         ("is_extended", "?"),
         ("is_published", "u1", (_SIDE_COUNT, _SIDE_COUNT)),
         ("faced_masks", "u1", (_SIDE_COUNT, _SIDE_COUNT)),  # the poles that declare each cell
+        ("unreached_masks", "u1", (_SIDE_COUNT, _SIDE_COUNT)),  # those that cannot code it
     ]
 )
 
@@ -69,6 +70,11 @@ def create_distant_maps(layout: SectorLayout) -> NDArray[Any]:
     maps = np.zeros(layout.intersection_count * bool(layout.ranges), DISTANT_MAP)
     _mark_published_cells(maps, build_distant_areas(layout, np.zeros(2)))
     return maps
+
+
+def find_unreached_cells(pole_m: complex, limit_m: float) -> NDArray[np.bool_]:
+    """Return [row, column]: whether a cell may extend beyond limit_m from pole_m."""
+    return np.asarray(abs(DISTANT_CENTRES_M - pole_m) + _HALF_DIAGONAL_M > limit_m)
 
 
 @internal_kernel
@@ -140,8 +146,10 @@ def add_distant_area(
             if max(abs(x_m), abs(y_m)) < _NEAR_HALF_WIDTH_M:
                 states[row, column] = _EXCLUDED
             elif distant_map.is_published[row, column]:
-                is_faced = distant_map.faced_masks[row, column] & poles.working != 0
-                is_observed = _is_observed(cells, witness_masks, row, column, is_faced, poles)
+                working = poles.working & ~np.int64(distant_map.unreached_masks[row, column]).item()
+                reaching = PoleMasks(working, poles.undeclared & working, poles.impaired)
+                is_faced = distant_map.faced_masks[row, column] & working != 0
+                is_observed = _is_observed(cells, witness_masks, row, column, is_faced, reaching)
                 states[row, column] = _EXCLUDED if is_observed else _UNOBSERVED
     for south in range(_SIDE_COUNT):
         for column in range(_SIDE_COUNT):

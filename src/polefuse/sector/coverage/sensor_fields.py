@@ -13,7 +13,7 @@ from polefuse.sector.coverage.declarations import (
     find_faced_cells,
     find_faced_distant_cells,
 )
-from polefuse.sector.coverage.distant import CELL_COUNTS, create_distant_maps
+from polefuse.sector.coverage.distant import CELL_COUNTS, create_distant_maps, find_unreached_cells
 from polefuse.sector.coverage.grid import MAP_SHAPE, Masks
 from polefuse.wire.field_of_view import Declaration
 
@@ -63,6 +63,7 @@ class SensorFields:
         # The newest arguments of the setters.
         self._sensor_sets: Mapping[int, SensorSet] = {}
         self._newest_errors: NDArray[np.float64] | None = None
+        self._limits_m = np.full(layout.pole_count, np.inf)
 
     def set_sensors(self, sensor_sets: Mapping[int, SensorSet]) -> None:
         """Follow sensor_sets, which are by pole ID and must not be modified later."""
@@ -84,6 +85,17 @@ class SensorFields:
         if errors is not self._newest_errors:
             self._move_poles(np.arange(len(errors)), errors)
             self._newest_errors = errors
+
+    def set_range_limits(self, limits_m: NDArray[np.float64]) -> None:
+        """Let no pole cover distant cells beyond limits_m [pole], which must not be modified."""
+        previous_m, self._limits_m = self._limits_m, limits_m
+        if limits_m is previous_m or not len(self.distant_maps):
+            return
+        for pole in np.flatnonzero(limits_m != previous_m):
+            row, bit = self._rows[pole], np.uint8(self.pole_bits[pole])
+            is_unreached = find_unreached_cells(complex(*self.poses[pole, 1:3]), limits_m[pole])
+            masks = self.distant_maps["unreached_masks"][row]
+            masks[:], self.is_changed[row] = masks & ~bit | is_unreached * bit, True
 
     def merge_witnesses(
         self,
