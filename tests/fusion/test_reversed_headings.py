@@ -61,3 +61,15 @@ def test_car_with_mirrored_headings_faces_forwards_8_s_after_a_slow_turn():
     velocities_m_s = objects.velocity_xy_m_s @ [1, 1j]
     assert len(velocities_m_s) == 1 and abs(velocities_m_s[0] - 2.5j) < 0.5
     assert math.sin(objects.heading_rad[0]) > 0.9
+
+
+def test_car_with_mirrored_headings_never_faces_backwards_after_a_slow_turn():
+    objects = [outcome.objects for outcome in run_mirrored_turn()[110:]]
+    headings_rad = np.concatenate([item.heading_rad for item in objects])
+    assert len(headings_rad) == len(objects) and np.sin(headings_rad).min() > 0
+
+
+def test_slow_car_faces_forwards_at_once_if_its_sensor_has_reversed_earlier_cars():
+    site = create_site(12 * TIMES_S - 40, math.pi)
+    site.users[0].append(RoadUser(CAR, 1, round(10 / STEP_S), list(2 * TIMES_S - 20 + 0j)))
+    assert_facing_east(site.run_frames(150)[115:])

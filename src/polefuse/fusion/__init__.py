@@ -60,7 +60,9 @@ position. The boxes are sampled with 0.4 of that deviation, because objects in o
 of a sensor's offset. The filter lags changes, so a vehicle's speed is advanced by 0.2 s of a
 deceleration, or by 0.1 to 1 s of an acceleration as its deviation grows. A deceleration adds to
 that deviation, and the angle between its course and that of the last 3 m adds to the deviation of
-the course. Both p and c are a moving average of the score.
+the course. Both p and c are a moving average of the score. That score decides only the alarm. A
+result has the pair network's, times each member's certainty (`existence/ranking`), and for an alarm
+at least the smaller of 0.5 and the first score.
 
 An alarm starts when the score exceeds 0.45 and c + 0.05 p > k (1 - p). The cost k of a false alarm
 is the parameter `false_alarm_cost`: 2.5, or 2.8 with detections. Boxes that already overlap are

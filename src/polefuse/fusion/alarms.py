@@ -11,6 +11,7 @@ from polefuse.results.tables import ObjectTable
 
 _BRIEF_HAZARD_VALUE: Final = 0.05
 _MIN_START_SCORE: Final = 0.45
+_MIN_ALARM_SCORE: Final = 0.5  # in a result, while the geometry has it
 _MIN_OVERLAP_SCORE: Final = 0.9
 # An alarm ends when the imminence and the last two scores are all below this.
 _HOLD_PROBABILITY: Final = 0.1
@@ -85,3 +86,5 @@ def set_alarms(
             and not _may_be_one_road_user(objects, pair, table.slots)
             and not _may_be_misplaced(table, poles, pair)
         )
+        if pair.is_alarm and table.parameters[0].reads_detections:
+            pair.published_score = max(pair.published_score, min(pair.score, _MIN_ALARM_SCORE))

@@ -1,4 +1,5 @@
-"""Scores pairs of detected objects, whose errors the pair network was not fitted on.
+"""Scores pairs of detected objects for alarms. Their errors are not those that the pair network
+was fitted on, and it dismisses some noisy collisions, although it ranks pairs better.
 
 The score is P(a is real and well located) * P(b is) * P(their boxes meet within the horizon).
 """

@@ -37,6 +37,7 @@ from polefuse.simd.blocks import (
     store_block,
     view_columns,
 )
+from polefuse.simd.lanes import scatter_field
 from polefuse.simd.vectors import (
     LANE_COUNT,
     Mask,
@@ -195,6 +196,31 @@ def _apply_network(pair: Block, features: Block, networks: Networks) -> None:
     pair.conflict = pair.is_kept * compute_probability(imminent + output.conflict)
 
 
+@internal_kernel
+def _score_block(
+    pair: Block,
+    features: Block,
+    table: SlotTable,
+    samples: RecordArray,
+    networks: Networks,
+    is_geometric: bool,
+) -> None:
+    first = load_fields(table.slots, pair.vehicle_index, "birth_frame", "trailing_xy_m")
+    second = load_fields(table.slots, pair.other_index, "birth_frame", "trailing_xy_m")
+    _align_unknown_axis(first, second)
+    if is_geometric:
+        prepare_member(first)
+        prepare_member(second)
+    _preview_gaps(features, first, second)
+    describe_pairs(features, pair, first, second, samples, table.counters[0].frame)
+    pair.is_kept = (pair.baseline > _MIN_BASELINE) | _is_converging(features)
+    if is_geometric:
+        score_geometry(pair, features)
+    else:
+        _apply_network(pair, features, networks)
+    pair.time_to_collision_s = features.time_to_collision
+
+
 @kernel
 def score_pairs(
     table: SlotTable,
@@ -210,30 +236,29 @@ def score_pairs(
     """
     slots, parameters, hazard_count = table.slots, table.parameters[0], 0
     inherit_history(slots, previous, pairs)
+    # With detections, alarms follow the geometry. The network then scores the published pairs.
+    reads_detections = parameters.reads_detections > 0
     for start in range(0, len(pairs), LANE_COUNT):
         rows = get_block_rows(start, len(pairs))
-        block, features = load_records(pairs, rows), allocate_records(PAIR_FEATURE_DTYPE)
-        first = load_fields(slots, block.vehicle_index, "birth_frame", "trailing_xy_m")
-        second = load_fields(slots, block.other_index, "birth_frame", "trailing_xy_m")
-        _align_unknown_axis(first, second)
-        if parameters.reads_detections:
-            prepare_member(first)
-            prepare_member(second)
-        _preview_gaps(features, first, second)
-        describe_pairs(features, block, first, second, samples, table.counters[0].frame)
-        block.is_kept = (block.baseline > _MIN_BASELINE) | _is_converging(features)
-        if parameters.reads_detections:
-            score_geometry(block, features)
-        else:
-            _apply_network(block, features, networks)
-        block.time_to_collision_s = features.time_to_collision
-        store_block(pairs, rows, block)
-        if len(recorded_features):
-            store_block(recorded_features, rows, features)
+        for pass_index in range(1 + reads_detections):
+            block, features = load_records(pairs, rows), allocate_records(PAIR_FEATURE_DTYPE)
+            if pass_index and not pack_mask(block.score >= MIN_HAZARD_SCORE):
+                break
+            is_geometric = reads_detections and pass_index == 0
+            _score_block(block, features, table, samples, networks, is_geometric)
+            if pass_index == 0:
+                store_block(pairs, rows, block)
+                if len(recorded_features):
+                    store_block(recorded_features, rows, features)
+            scatter_field(pairs, rows, "published_score", 0, block.score)
     for pair in pairs:
         members = pair.vehicle_index, pair.other_index
         if pair.score >= MIN_HAZARD_SCORE and may_be_delayed_copy(table, *members):
             pair.score *= _DISTINCT_PROBABILITY
+            pair.published_score *= _DISTINCT_PROBABILITY
+        if reads_detections:
+            certainty = (1 - slots[pair.vehicle_index].doubt) * (1 - slots[pair.other_index].doubt)
+            pair.published_score = max(certainty * pair.published_score, MIN_HAZARD_SCORE)
         hazard_count += pair.score >= MIN_HAZARD_SCORE
         for slot in (slots[pair.vehicle_index], slots[pair.other_index]):
             slot.hazard_forecast = max(slot.hazard_forecast, pair.forecast)

@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.constants import BUS, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.gaussians import (
     COVARIANCE,
     add_component,
@@ -21,7 +21,13 @@ from polefuse.fusion.gaussians import (
     rotate_components,
     scale_component,
 )
-from polefuse.fusion.geometry import clip_magnitude, project_covariance, rotate_vector, wrap_angle
+from polefuse.fusion.geometry import (
+    clip_magnitude,
+    project_covariance,
+    rotate_vector,
+    wrap_angle,
+    wrap_axis_angle,
+)
 from polefuse.fusion.parameters import MotionParameters
 from polefuse.fusion.slots import (
     AX,
@@ -76,6 +82,7 @@ _MAX_REVERSING_DISTANCE_M: Final = 10.0
 # Nor does it reverse without a stop. The filter's overshoot at one is shorter than this.
 _MAX_OVERSHOOT_M: Final = 1.5
 _MAX_STOPPED_SPEED_M_S: Final = 0.6
+_MAX_SLIP_RAD: Final = math.radians(55)  # from the trailing point, which lags in a tight turn
 # The direction_evidence of a vehicle that has driven forwards. Measured headings do not change it.
 DRIVEN_DIRECTION_EVIDENCE: Final = 4.0
 # Without measured headings, a slower vehicle faces away from a point that trails it by this far.
@@ -325,6 +332,15 @@ def _derive_heading(slot: Block, frame: int) -> tuple[Mask, Vector]:
 
 
 @internal_kernel
+def _is_skidding(slot: Block, course_rad: Vector) -> Mask:
+    """Return whether wrong headings have turned a driving motor vehicle across course_rad."""
+    is_driving = abs(slot.direction_evidence) >= DRIVEN_DIRECTION_EVIDENCE
+    is_driving &= slot.state[VX] ** 2 + slot.state[VY] ** 2 > _MAX_STOPPED_SPEED_M_S**2
+    is_across = abs(wrap_axis_angle(course_rad - slot.state[HEADING])) > _MAX_SLIP_RAD
+    return is_driving & is_across & (slot.estimate.class_index <= BUS)
+
+
+@internal_kernel
 def _limit_reversing(slot: Block, speed_m_s: Vector, variance: Vector) -> Mask:
     """Update reversed_m, and return whether the vehicle has reversed further than it can.
 
@@ -355,6 +371,7 @@ def _apply_driving_direction(slot: Block, evidence: Vector, speed_m_s: Vector) -
     variance = slot.covariance[ENTRY[VX, VX]] + slot.covariance[ENTRY[VY, VY]]
     is_far = ~has_driven & (slot.travel_m > _MAX_REVERSING_DISTANCE_M)
     is_far |= has_driven & _limit_reversing(slot, speed_m_s, variance)
+    is_far |= slot.has_doubtful_direction > 0
     limit_m_s = select_lanes(is_far, _MAX_REVERSING_SPEEDS_M_S[1], _MAX_REVERSING_SPEEDS_M_S[0])
     is_driving = (speed_m_s**2 > limit_m_s**2 + 4 * variance) & (slot.has_heading > 0)
     driven = select_lanes(speed_m_s < 0, -DRIVEN_DIRECTION_EVIDENCE, DRIVEN_DIRECTION_EVIDENCE)
@@ -370,12 +387,14 @@ def _update_direction(slot: Block, sums: Block, frame: int, parameters: Record) 
     is_recent = count_frames(slot.heading_frame, slot.update_frame) <= MAX_HEADING_AGE_FRAMES
     has_heading = is_recent & (slot.heading_variance <= MAX_USABLE_HEADING_VARIANCE)
     is_derived, derived_rad = _derive_heading(slot, frame)
+    is_skidding = is_derived & has_heading & _is_skidding(slot, derived_rad)
+    state[HEADING] += is_skidding * wrap_axis_angle(derived_rad - state[HEADING])
     is_derived &= ~has_heading
     state[HEADING] = select_lanes(is_derived, derived_rad, state[HEADING])
     slot.heading_variance = select_lanes(
         has_heading, slot.heading_variance, UNKNOWN_HEADING_VARIANCE
     )
-    slot.has_heading = has_heading
+    slot.has_heading = has_heading & ~is_skidding  # the modes then adopt the slot's heading
     slot.has_axis = (slot.has_axis > 0) | has_heading | (slot.travel_m > TRAILING_DISTANCE_M)
     cosine, sine = compute_direction(state[HEADING])
     speed = rotate_vector(state[VX], state[VY], cosine, -sine)[0]

@@ -26,7 +26,7 @@ _MIN_AGE_FRAMES: Final = 5  # A younger slot's prediction is too uncertain to sh
 @internal_kernel
 def apply_noise_scale(pole: Record, token: Record, parameters: Record) -> None:
     """Set the token's noise_scale. Its quantization noise and noise floor are not scaled."""
-    scale = math.exp(pole.log_noise_scales[token.sensor_index])
+    scale = max(math.exp(pole.log_noise_scales[token.sensor_index]), parameters.min_noise_scale)
     # The assumed variance may grow faster with the range than the true one. The scale of distant
     # objects would then take a near one's variance below the sensor's scatter.
     variance_m2 = math.sqrt(abs(token.xx_m2 * token.yy_m2 - token.xy_m2**2))

@@ -21,6 +21,7 @@ PAIR_DTYPE: Final = np.dtype(
         ("time_to_collision_s", np.float32),
         # The probabilities of the pair network's outputs.
         *((name, np.float32) for name in ("score", "forecast", "imminence", "conflict")),
+        ("published_score", np.float32),  # differs from score only with detections
         # The probability of a hazard from the geometry alone: now, and in the preceding frames.
         ("baseline", np.float32),
         ("history", np.float32, HISTORY_LENGTH),

@@ -72,6 +72,9 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     position_variance_scale: Positive = 1.0
     # With detections, that variance stays above this share of the sensor's scatter.
     min_scatter_share: Positive = 0.35
+    # The least learned factor of that variance. A fitted one includes a sensor's lasting error,
+    # which innovations do not show, and weighs the sensors against each other.
+    min_noise_scale: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     # The measured change of that error between two tokens, relative to the modelled one.
     step_variance_scale: Positive = 1.0
     # The share of a sensor's mean residual that counts as its bias for the object, and how fast
@@ -186,6 +189,7 @@ def _derive_filter_defaults(bundle: ModelBundle) -> dict[str, float]:
         defaults["resting_period_frames"] = 2.0  # only positions may show a start
         defaults["clutter_period_frames"] = 16.0
         defaults["position_correlation_s"] = 0.1  # noise_scale.py absorbs a longer one
+        defaults["min_noise_scale"] = float(bool(bundle.sensor_parameters.get("calibrations")))
         defaults["false_alarm_cost"] = 2.8  # the geometry does not know how rare collisions are
     return defaults
 

@@ -74,16 +74,19 @@ def select_objects(
 
 
 @internal_kernel
-def _discount_score(estimate: Record, distance_m: float) -> float:
+def _discount_score(slot: Record, distance_m: float) -> float:
     """Return the score, whose part above 0.5 is multiplied by P(error < distance_m).
 
-    That ranks objects by their precision, and changes no decision at the threshold of 0.5. The
+    That and the slot's doubt rank objects, and change no decision at the threshold of 0.5. The
     error has Student's t distribution with 2 degrees of freedom.
     """
+    estimate = slot.estimate
     if distance_m == 0 or estimate.score <= 0.5:
         return float(estimate.score)
     variance_m2 = estimate.along_sigma_m**2 + estimate.across_sigma_m**2
-    return float(0.5 + (estimate.score - 0.5) / (1 + variance_m2 / distance_m**2))
+    return float(
+        0.5 + (estimate.score - 0.5) * (1 - slot.doubt) / (1 + variance_m2 / distance_m**2)
+    )
 
 
 @internal_kernel
@@ -119,7 +122,7 @@ def _fill_objects(
             slot = slots[np.uint64(slot_indices[row])]
             estimate = slot.estimate
             objects.object_ids[row] = slot.object_id
-            objects.scores[row] = _discount_score(estimate, parameters.published_score_distance_m)
+            objects.scores[row] = _discount_score(slot, parameters.published_score_distance_m)
             objects.class_indices[row] = estimate.class_index
             objects.alternative_class_indices[row] = _find_alternative_class(
                 slot, parameters.reads_detections != 0
@@ -194,7 +197,7 @@ def _fill_hazards(slots: RecordArray, pairs: RecordArray, hazards: HazardTable) 
             hazards.object_ids[row, 0] = vehicle.object_id
             hazards.object_ids[row, 1] = other.object_id
             hazards.kinds[row] = _classify_hazard(vehicle.estimate, other.estimate)
-            hazards.scores[row] = pair.score
+            hazards.scores[row] = pair.published_score
             hazards.is_alarm[row] = pair.is_alarm
             hazards.time_to_collision_s[row] = pair.time_to_collision_s
             hazards.offsets[pair.intersection_row + 1] += 1

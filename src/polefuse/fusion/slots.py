@@ -240,17 +240,19 @@ SLOT_DTYPE: Final = np.dtype(
         ("peak_speed_m_s", np.float32),  # a decaying maximum of its speed
         ("reversed_m", np.float32),  # see motion._limit_reversing
         ("has_axis", np.int32),  # whether a token or its motion has shown how its box lies
+        ("has_doubtful_direction", np.int32),  # see existence/directions.py
         ("is_new_seed", np.int32),  # seeded from an object that had just appeared
         # The nearest stronger slot, and the evidence that both follow one object.
         ("primary_index", np.int32),
         ("duplicate_evidence", np.float32),
         # With detections, a stronger vehicle whose typical length would enclose it, or NO_SLOT.
         ("enclosing_index", np.int32),
-        # With detections, existence/model.py sets these three.
+        # With detections, existence/model.py sets these four.
         ("has_belief", np.int32),
         ("duplicate_index", np.int32),  # a slot that may follow the same road user, or NO_SLOT
         ("hidden_class_index", np.int32),  # of a road user that it may hide, or NO_CLASS
-        ("padding", np.float32, 8),
+        ("doubt", np.float32),  # in [0, 1); see existence/ranking.py
+        ("padding", np.float32, 6),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64

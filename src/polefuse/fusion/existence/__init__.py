@@ -30,7 +30,7 @@ Term | Meaning
 
 The score is P, lowered if the position is unknown: for a single token, for a missed slot with
 metres of uncertainty, and for a fast first step in a standing queue. The part of a score above 0.5
-then shrinks with the position's variance, which ranks the objects.
+then shrinks with the position's variance and with the doubt of `ranking`, which ranks the objects.
 
 A sensor is confident of a slot that it has scored for about a second at 0.68 or more, or nearly as
 it scores its road users. The exception is a radar's possible echo: a slot that only it has, below

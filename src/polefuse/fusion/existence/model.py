@@ -10,8 +10,10 @@ from polefuse.fusion.existence.classes import (
     estimate_class,
     find_rival_class,
 )
+from polefuse.fusion.existence.directions import check_direction
 from polefuse.fusion.existence.duplicates import remove_if_enclosed, update_duplicate
 from polefuse.fusion.existence.odds import MIN_CLUTTER_LOG_ODDS, add_coincidence, estimate_existence
+from polefuse.fusion.existence.ranking import measure_doubt
 from polefuse.fusion.existence.sensors import record_image, record_token
 from polefuse.fusion.existence.splits import check_split
 from polefuse.fusion.existence.state import ModelState
@@ -88,6 +90,7 @@ def _add_token(workspace: Workspace, state: ModelState, token: Record) -> None:
     add_position(view, table.slots[index], token)
     add_label(state, view, token, log_odds, frame)
     count_label(belief, token, log_odds)
+    check_direction(state.sensors[view.sensor_row], table.slots[index], token)
     view.token_index, view.token_frame = token.index, frame
     belief.token_count = min(belief.token_count + 1, _MAX_TOKEN_COUNT)
 
@@ -137,6 +140,7 @@ def _update_beliefs(workspace: Workspace, state: ModelState, coverage: Coverage)
         if belief.is_active:
             slot = table.slots[index]
             estimate_class(state, slot, index, counters.frame)
+            slot.doubt = measure_doubt(slot, belief)
             is_stale = slot.hidden_class_index == slot.estimate.class_index
             if is_stale or slot.hidden_class_index == NO_CLASS:
                 slot.hidden_class_index = find_rival_class(slot, belief)

@@ -40,6 +40,7 @@ SENSOR_DTYPE: Final = np.dtype(
         ("bias_moments", np.float32, 2),  # weight and sum of its squared persistent errors
         # Pairs are the opportunities for a hit, and the hits.
         ("repeat_counts", np.float32, 2),  # in the image after a hit
+        ("reversal_counts", np.float32, 2),  # headings of driving vehicles, and reversed ones
         ("second_box_counts", np.float32, (CATEGORY_COUNT, 2)),  # beside a hit
         ("total_counts", np.float32, (CATEGORY_COUNT, 2)),
         ("bearing_counts", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT, 2)),

@@ -50,8 +50,8 @@ Values = Mapping[str, float]
 _FILTER_FACTORS: Final = {
     "position_variance_scale": (0.25, 0.5, 1.0, 2.0, 4.0),
     "position_correlation_s": (0.1, 0.3, 1.0, 2.5),
-    "position_outlier_threshold": (0.4, 1.0, 2.5),
-    "association_odds": (0.01, 0.1, 1.0, 10.0),
+    "position_outlier_threshold": (1.0, 2.5),
+    "association_odds": (0.1, 1.0, 10.0),
 }
 _MOTION_NOISE_NAMES: Final = ("along_noise", "across_noise", "yaw_rate_noise", "position_noise")
 _MOTION_MODELS: Final = ("pedestrian", "vehicle")
@@ -267,6 +267,7 @@ def build_fusion_parameters(bundle: ModelBundle, values: Values) -> dict[str, An
         name: min(shipped[name] * values[name], _MAX_PARAMETER_VALUE)
         for name in (*_FILTER_FACTORS, "published_covariance_scale")
     }
+    changes["min_noise_scale"] = 1.0  # bundle lacks the fitted calibrations so far
     changes["published_variance_floor_m2"] = (
         values["published_covariance_scale"] * _COMMON_ERROR_M**2
     )

@@ -4,13 +4,11 @@ import json
 
 from benchmarks.detection_recording import write_recording
 from tests.support.commands import run_command
-from tests.support.known_issues import mark_known_issue
 
 # Release 0.3.0 scores this on the same recording.
 RELEASED_ACCURACY = 73.8
 
 
-@mark_known_issue("the accuracy is 66.5, with five times as many false hazard events")
 def test_cluttered_positions_score_as_in_release_3(tmp_path):
     recording_path, output_directory = tmp_path / "recording", tmp_path / "run"
     write_recording(recording_path, intersection_count=5, duration_s=32, seed=1)
