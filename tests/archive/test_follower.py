@@ -199,6 +199,21 @@ def test_lost_frames_are_filled_once_the_nodes_have_them_again(site, tmp_path, e
     assert list_answers(tmp_path / "a") == list_answers(tmp_path / "expected")
 
 
+def test_hole_that_cannot_be_written_does_not_stop_the_newer_minutes(site, tmp_path):
+    class LockedStore(Store):
+        def update_file(self, path, *arguments):
+            if "2358" in path:
+                raise StoreError(f"{path} is locked")
+            return super().update_file(path, *arguments)
+
+    site.gaps = [[("lost", range(MIDNIGHT - 1100, MIDNIGHT - 1000))]] * 3
+    follow_site(site, tmp_path, period=range(PERIOD.start, MIDNIGHT))
+    site.gaps = [[]] * 3
+    metrics = follow_site(site, tmp_path, store=LockedStore(str(tmp_path)))
+    assert count_frames(tmp_path, "result") == len(PERIOD) - 100
+    assert metrics["lag_seconds"] >= (SITE_FRAME - MIDNIGHT + 1100) / 10
+
+
 def test_filling_keeps_the_frames_that_the_nodes_have_lost_since(site, tmp_path):
     for offset in (100, 400):
         site.gaps = [[("lost", range(MIDNIGHT + offset, MIDNIGHT + offset + 100))]] * 3

@@ -101,7 +101,7 @@ def test_import_gives_no_intersection_the_results_of_another(cluster, monkeypatc
     with restart_nodes(cluster, ["n0"]):
         assert "id:2 ('Elm')" in run_import(cluster, "n0-volume", expected_status=2).stderr
     cluster.wait_until_ready()
-    add_intersection(cluster, name, 0.01 if name == "Elm" else 0.02, reused_id)
+    assert add_intersection(cluster, name, 0.01 if name == "Elm" else 0.02, reused_id) == reused_id
     with restart_nodes(cluster, ["n0"]):
         run_import(cluster, "n0-volume", expected_status=0 if name == "Elm" else 2)
         status = 0 if name == "Elm" else 1

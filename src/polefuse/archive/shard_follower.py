@@ -167,6 +167,8 @@ class ShardFollower:
                 except SITE_ERRORS as error:
                     self._retrier.record_error(shard, error)
                     await self._reader.refresh_shard()
+                except StoreError as error:  # The newer minutes may still be writable.
+                    self._retrier.record_error(shard, error)
         finally:
             writer.seek_minute(self._live_frame)
         await self._call_in_thread(writer.compact_units, self._live_frame, first_frame)
