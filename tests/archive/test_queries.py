@@ -1,5 +1,6 @@
 """`polefuse counts` and `polefuse conflicts` on an archive with days, quarter hours and minutes."""
 
+import itertools
 import shutil
 from collections import Counter
 from datetime import UTC, datetime
@@ -286,3 +287,22 @@ def test_conflicts_without_a_rate_rank_above_an_intersection_without_conflicts(t
     archive.write_period(scene.list_outcomes, period)
     rows = archive.run_query("conflicts", "--rank=rate", "--kind=pedestrian")
     assert [(row["intersection"], row["conflicts"]) for row in rows] == [("1", "1"), ("0", "0")]
+
+
+@pytest.mark.parametrize(
+    ("user_mask", "kind", "expected_share"), [(3, "", 0.5), (2, "pedestrian", 0.5), (2, "", 1)]
+)
+def test_rate_has_only_the_conflicts_of_the_observed_time(
+    tmp_path, user_mask, kind, expected_share
+):
+    """The second conflict of intersection 1 is seen while its east side is unobserved."""
+    scene, archive, period = Scene(), Archive(str(tmp_path)), range(MIDNIGHT, MIDNIGHT + 600)
+    for offset, intersection in itertools.product((100, 400), range(2)):
+        scene.add_step_out(MIDNIGHT + offset, intersection=intersection)
+    scene.rectangles |= {(frame, 1): [(0, -42, 42, 42, user_mask)] for frame in period[300:]}
+    archive.write_period(scene.list_outcomes, period)
+    rows = archive.run_query("conflicts", "--rank=rate", *[f"--kind={kind}"] * bool(kind))
+    assert [row["conflicts"] for row in rows] == ["2", "2"]
+    assert min(float(row["observed_share"]) for row in rows) == expected_share
+    rates = [float(row["conflicts_per_hour"]) for row in rows]
+    assert rates == pytest.approx([120, 120], rel=0.05)

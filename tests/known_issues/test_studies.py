@@ -44,19 +44,6 @@ def test_crosswalk_wider_than_its_street_counts_pedestrians(tmp_path):
     assert count_road_users(write_archive(tmp_path, scene, map_content=content)) == 1
 
 
-@mark_known_issue("the conflicts of all frames are divided by the observed frames only")
-def test_failed_pole_does_not_raise_the_conflict_rate(tmp_path):
-    scene = Scene()
-    for offset in (100, 250, 400):
-        scene.add_step_out(MIDNIGHT + offset)
-    true_rate = float(get_rank(write_archive(tmp_path / "healthy", scene))["conflicts_per_hour"])
-    check_precondition(true_rate > 0, "the scene has conflicts")
-    # The conflicts are on the west leg, which stays observed.
-    scene.rectangles |= {(frame, 0): [(0, -42, 42, 42, 3)] for frame in MINUTE[60:]}
-    rate = get_rank(write_archive(tmp_path / "failed", scene))["conflicts_per_hour"]
-    assert float(rate or 0) <= 1.1 * true_rate
-
-
 @mark_known_issue("pedestrians count as observed only if a whole square of 30 m is")
 def test_intersection_with_corner_buildings_has_a_pedestrian_conflict_rate(tmp_path):
     (scene := Scene()).add_step_out(MIDNIGHT + 100)

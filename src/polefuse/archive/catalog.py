@@ -38,7 +38,7 @@ Value = TypeVar("Value")
 
 _ALL_FRAMES: Final = range(2**62)
 _ATTEMPT_COUNT: Final = 3
-_INTERSECTION_STRIDE: Final = 2**44  # exceeds every frame
+INTERSECTION_STRIDE: Final = 2**44  # exceeds every frame
 _MAX_PERIOD_DAYS: Final = 3660
 
 
@@ -267,10 +267,10 @@ class Catalog:
         # The intersections follow each other on one axis, which starts with an empty period.
         indices = find_intersection_indices(table, ids).astype(np.int64)
         starts, stops = (get_array(table, name) for name in ("start_time", "stop_time"))
-        keys = indices * _INTERSECTION_STRIDE + starts
+        keys = indices * INTERSECTION_STRIDE + starts
         order = np.argsort(keys, kind="stable")
-        keys = np.append(-_INTERSECTION_STRIDE, keys[order])
-        edge_keys = np.arange(len(ids))[:, None] * _INTERSECTION_STRIDE + edges
+        keys = np.append(-INTERSECTION_STRIDE, keys[order])
+        edge_keys = np.arange(len(ids))[:, None] * INTERSECTION_STRIDE + edges
         rows = np.searchsorted(keys, edge_keys, "right") - 1
         counts = []
         for name in flag_names:

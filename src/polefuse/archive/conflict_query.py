@@ -12,8 +12,9 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
-from polefuse.archive.catalog import Catalog, find_intersection_indices
+from polefuse.archive.catalog import INTERSECTION_STRIDE, Catalog, find_intersection_indices
 from polefuse.archive.csv_text import format_text, join_lines
 from polefuse.archive.layout import CONFLICT_MEASURES, DAY_FRAMES, QUARTER_FRAMES, SCHEMAS, Unit
 from polefuse.archive.periods import convert_frame
@@ -62,7 +63,8 @@ class ConflictQuery(NamedTuple):
 class IntersectionRank(NamedTuple):
     """The counts and the rate are None if nothing was found and nothing observed.
 
-    expected_count sums the probabilities of all episodes, and conflicts_per_hour is its rate.
+    expected_count sums the probabilities of all episodes, and conflicts_per_hour is the rate of
+    those in the observed frames.
     """
 
     intersection: int
@@ -119,6 +121,34 @@ def _read_totals(catalog: Catalog, query: ConflictQuery, ids: list[int], units: 
     return pa.concat_tables([totals, sum_episodes(episodes.unify_dictionaries())])
 
 
+def _sum_unobserved_episodes(
+    catalog: Catalog, query: ConflictQuery, ids: list[int], units: list[Unit]
+) -> NDArray[np.float64]:
+    """Return for each of ids the probabilities of the episodes in results that are not observed."""
+    names = ["observes_vehicles", *["observes_pedestrians"] * ("pedestrian" in query.kinds)]
+    table = catalog.read_units(
+        "coverage", units, ["intersection", "start_time", "stop_time", "state", *names]
+    )
+    is_observed = np.all([get_array(table, name) for name in names], axis=0)
+    table = table.filter(~is_observed & (find_intersection_indices(table, ids) >= 0))
+    table = table.filter(pc.field("state") == "result")
+    starts, stops = (get_array(table, name) for name in ("start_time", "stop_time"))
+    units = [
+        unit for unit in units if ((starts < unit.stop_frame) & (stops > unit.first_frame)).any()
+    ]
+    columns = ["intersection", "frame", "probability"]
+    episodes = _read_conflicts(catalog, query, "episodes", columns, ids, units)
+    # The intersections follow each other on one axis, on which no two periods overlap.
+    offsets = find_intersection_indices(table, ids).astype(np.int64) * INTERSECTION_STRIDE
+    rows = find_intersection_indices(episodes, ids).astype(np.int64)
+    keys = rows * INTERSECTION_STRIDE + get_array(episodes, "frame")
+    begun_counts, ended_counts = (
+        np.searchsorted(np.sort(offsets + frames), keys, "right") for frames in (starts, stops)
+    )
+    weights = get_array(episodes, "probability") * (begun_counts > ended_counts)
+    return np.bincount(rows, weights, len(ids)).astype(np.float64)
+
+
 def _rank_shard(
     catalog: Catalog, query: ConflictQuery, ids: list[int], units: list[Unit]
 ) -> list[IntersectionRank]:
@@ -129,6 +159,8 @@ def _rank_shard(
     np.add.at(sums[1], rows, get_array(totals, "expected_count"))
     np.maximum.at(sums[2], rows, get_array(totals, "max_severity"))
     counts, expected_counts, severities = sums[:, :-1].round(2)
+    unobserved_counts = _sum_unobserved_episodes(catalog, query, ids, units)
+    observed_counts = np.maximum(sums[1, :-1] - unobserved_counts, 0).round(2)
     frame_counts = catalog.count_observed_frames(
         ids, units, np.array([query.period.start, query.period.stop])
     )
@@ -140,14 +172,15 @@ def _rank_shard(
             count if count or frame_count else None,
             expected if count or frame_count else None,
             frame_count / _HOUR_FRAMES,
-            expected * _HOUR_FRAMES / frame_count if frame_count else None,
+            observed * _HOUR_FRAMES / frame_count if frame_count else None,
             severity if count else None,
             frame_count / len(query.period),
         )
-        for key, count, expected, severity, frame_count in zip(
+        for key, count, expected, observed, severity, frame_count in zip(
             ids,
             counts.astype(np.int64).tolist(),
             expected_counts.tolist(),
+            observed_counts.tolist(),
             severities.tolist(),
             frame_counts[:, 0].tolist(),
             strict=True,
