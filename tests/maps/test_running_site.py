@@ -107,6 +107,24 @@ def test_exported_file_replaces_no_later_save(cluster, tmp_path):
     assert b"polefuse_base" not in cluster.fetch_saved(cluster.get_urls()[0], "/v1/map")
 
 
+@pytest.mark.parametrize("case", ["reverted", "empty at export"])
+def test_exported_file_replaces_no_save_that_its_tags_do_not_show(cluster, tmp_path, case):
+    set_map(cluster, {0: "a", 1: "b"} if case == "reverted" else {1: "b"}, "--replace-all", "--yes")
+    cluster.run_command("map", "get", "--output", path := tmp_path / "export.geojson")
+    if case == "reverted":
+        path.write_text(path.read_text().replace('"a"', '"c"'))
+        cluster.run_command("map", "set", path)
+    else:
+        features = [
+            json.loads(text)["features"] for text in (path.read_text(), format_map({0: "c"}))
+        ]
+        path.write_text(format_collection([*features[0], *features[1]]))
+    assert put_map(cluster, 0, format_map({0: "a"}))[0] == 200
+    path.write_text(path.read_text().replace('"b"', '"d"'))
+    cluster.run_command("map", "set", path, expected_status=0 if case == "reverted" else 2)
+    assert get_names(cluster)[0] == "a"
+
+
 def test_removals_are_named_and_need_a_confirmation(cluster, tmp_path):
     centre, path = build_intersection(0), tmp_path / "map.geojson"
     approach = build_south_approach(centre, phase=4, priority_strategy=2)

@@ -52,10 +52,9 @@ def find_outdated_maps(
     unedited_ids: list[int] = []
     for key, array in arrays.items():
         tag, current_tag = map(compute_map_hash, (array, current.get(key, NO_FEATURES)))
-        bases = [(base, saves.get_tag(key, base)) for base in base_tags[key]]
-        if tag != current_tag and any(current_tag not in tags for tags in bases):
-            is_edited = any(tag != saved_tag for _, saved_tag in bases)
-            (edited_ids if is_edited else unedited_ids).append(key)
+        saved_tags = {saves.get_tag(key, base) for base in base_tags[key]}
+        if tag != current_tag and saved_tags - {current_tag}:
+            (edited_ids if saved_tags - {tag} else unedited_ids).append(key)
     return edited_ids, unedited_ids
 
 

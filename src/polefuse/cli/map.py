@@ -76,6 +76,9 @@ def _read_files(
         report_progress(f"These properties are kept, but have no effect: {', '.join(keys):.500}")
     arrays = {key: item for key, item in change.arrays.items() if item != documents.NO_FEATURES}
     tags = {key: parse_base_tags(reader.base_values[key], site.first_frame, key) for key in arrays}
+    if any(tags.values()):  # An export has no tag for an intersection that had no features.
+        empty_tag = documents.compute_map_hash(documents.NO_FEATURES)
+        tags = {key: item or {empty_tag} for key, item in tags.items()}
     return arrays, tags
 
 
