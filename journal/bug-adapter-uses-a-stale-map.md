@@ -21,3 +21,6 @@ that cannot reach the controller silences nobody. The two times differ so that a
 
 **One unexplained failure.** `test_no_failover_duplicates_interrupts_or_leaves_a_request` once saw a request of 4.7 s instead of 6.5, on four cores that also ran two other clusters and two test workers.
 It then passed three times side by side. We suspected the handover, but `test_primary_that_yields_until_it_has_results_continues_the_request` passes at every delay. A second without results, which ends a request by design, is the likelier cause.
+
+**In an outage.** A second tester found that a primary with an old saved map still displaced the standby while neither reached a node. A primary that has never had an outcome now yields to a standby that has
+(`test_only_a_primary_without_any_outcome_yields_in_an_outage`).

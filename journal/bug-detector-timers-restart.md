@@ -18,3 +18,5 @@ If that earlier frame precedes the site's start, the timer begins with the proce
 
 **Tests.** `test_short_abstains_do_not_restart_a_delay`, `test_road_user_of_unknown_arrival_time_is_not_delayed` and `test_restart_continues_the_call_of_a_zone_without_activity`.
 The second reproduction waits for a zone to follow results, which an unvisited one no longer does by default. A copy with `no_activity_s = 300` fails before the fix (0% of the wait called) and holds after it (100%).
+
+A second tester found that renaming a zone, or a survey that moves the centre, still restarted `no_activity_s`. A changed zone now continues the time of its detector (`test_edit_continues_the_call_of_a_zone_without_activity`).

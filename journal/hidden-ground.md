@@ -42,3 +42,8 @@ A declaration has 12 vertices per kind, and nodes apply the even-odd rule, so a 
 ## What the image cannot decide
 
 A cover with detail of its own, such as a leaf over part of the lens, looks like a parked truck. A grey or pixelated privacy mask that the snapshot already has looks like asphalt, and needs `region_px`.
+
+## Plain asphalt
+
+A tester model found both errors on synthetic, smooth asphalt. A cover over a quarter of the image takes too little detail with it (`covered_asphalt`), and a dappled shadow in the snapshot takes enough when it fades, so the whole connected road is withdrawn (`vanished_shadow`).
+The second is new with this design. We keep it, because it only places needless calls, while the earlier code reported a covered road as empty. One threshold cannot fix both, and we have tried nothing else yet. The area's grey level against the snapshot's is the next candidate.

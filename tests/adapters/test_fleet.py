@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import math
 from types import SimpleNamespace
 
 import aiohttp
@@ -10,7 +11,12 @@ from hypothesis import strategies as st
 
 from benchmarks.controllers import HOST, start_mock_controllers
 from polefuse.adapters.controller_file import ControllerSettings, Zone, select_shard
-from polefuse.adapters.fleet import _build_application, drive_controllers
+from polefuse.adapters.fleet import (
+    _answer_standby,
+    _build_application,
+    _StandbyState,
+    drive_controllers,
+)
 from polefuse.adapters.snmp import (
     SET_REQUEST,
     Message,
@@ -168,7 +174,7 @@ def test_adapter_without_a_token_names_no_controller():
             for method in ("GET", "POST"):
                 response = await client.request(method, "/v3/controllers", json=[])
                 assert "cabinet" not in await response.text()
-            keys = [(key, 0) for key in [(0, "other", "vehicle-1"), *settings.keys]]
+            keys = [(key, (None, False)) for key in [(0, "other", "vehicle-1"), *settings.keys]]
             assert await (await client.post("/v3/controllers", json=keys)).text() == "[0,0.25]"
 
     asyncio.run(query_leases())
@@ -183,6 +189,12 @@ def test_shards_divide_the_controllers_evenly_and_keep_an_intersection_together(
     assert select_shard(controllers[:100], 3, 20) == [
         item for item in shards[3] if item in controllers[:100]
     ]
+
+
+@pytest.mark.parametrize(("primary_silence_s", "expected_s"), [(math.inf, 0), (30, 0.5)])
+def test_only_a_primary_without_any_outcome_yields_in_an_outage(primary_silence_s, expected_s):
+    driver = SimpleNamespace(silence_s=primary_silence_s, remaining_lease_s=0.5)
+    assert _answer_standby(driver, _StandbyState(20, False)) == expected_s
 
 
 @pytest.mark.parametrize("can_standby_write", [True, False])

@@ -229,3 +229,12 @@ def test_pulses_stay_apart_on_a_slow_link():
         signal.run_until(step / 100)
         states.append(signal.controller.bits[GROUP])
     assert sum(second > first for first, second in itertools.pairwise(states)) == 10
+
+
+def test_edit_continues_the_call_of_a_zone_without_activity():
+    bank = DetectorBank(ControllerSettings(0, "cabinet", "private", no_activity_s=15))
+    for time_s, name in [(0, "a"), (20, "a"), (22, "b")]:
+        bank.set_map(build_map([build_zone(name=name)]), 200)
+        result = build_frame([], time_s, unobserved_area_m=UNVISITED_AREA)
+        bank.add_result(result, START_S + time_s, time_s)
+        assert bank.get_group_bits(time_s)[GROUP] == (time_s > 15)

@@ -147,3 +147,16 @@ def test_returning_process_reveals_a_possible_fork_if_its_successor_served_alone
     assert processes.list_problems() == []
     assert processes.judge_process(PEER, 1, "192.0.2.1", is_connected=False) is Verdict.REPLACED
     assert ["at 192.0.2.9" in item for item in processes.list_problems()] == [True] * has_served
+
+
+def test_copy_that_keeps_being_refused_is_no_fork():
+    processes, peer = PeerProcesses(), (1, 0)
+    processes.configured_addresses[1] = ["original"]
+    processes.judge_process(peer, 3, "copy", is_connected=False)
+    processes.judge_process(peer, 5, "original", is_connected=True)
+    for index in range(40):
+        assert processes.judge_process(peer, 3, "copy", True) is not Verdict.ADMITTED
+        processes.advance_interval()
+        if index > 20:
+            processes.record_sole_peer(peer)
+    assert not [item for item in processes.list_problems() if "may differ" in item]

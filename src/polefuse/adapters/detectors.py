@@ -1,6 +1,7 @@
 """The detector calls that results place through a controller's zones. It performs no I/O."""
 
 import math
+from collections import defaultdict
 from collections.abc import Container, Hashable, Iterable
 from typing import Final
 
@@ -67,10 +68,20 @@ class DetectorBank:
 
     def _set_zones(self, geometry: IntersectionMap, range_m: float = math.inf) -> None:
         previous = {_identify_zone(state.zone): state for state in self._states}
+        # An edited or reprojected zone continues its detector's time without activity.
+        unverified_times_s = defaultdict[tuple[str, int], list[float]](list)
+        for state in self._states:
+            if state.unverified_since_s is not None:
+                detector = state.zone.kind, state.zone.properties.detector
+                unverified_times_s[detector].append(state.unverified_since_s)
         self._map, self._states = geometry, []
         for zone in geometry.zones:
             key = _identify_zone(zone)
-            state = previous.pop(key) if key in previous else ZoneState(zone)
+            if key in previous:
+                state = previous.pop(key)
+            else:
+                state, detector = ZoneState(zone), (zone.kind, zone.properties.detector)
+                state.unverified_since_s = min(unverified_times_s[detector], default=None)
             state.zone = zone  # Its approach may have changed.
             self._states.append(state)
         self._masks = [locate_detector(zone.kind, zone.properties.detector) for zone in self.zones]

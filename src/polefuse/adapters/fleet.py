@@ -6,7 +6,6 @@ import logging
 import math
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
-from enum import IntEnum
 from http import HTTPStatus
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -53,23 +52,26 @@ _STANDBY_SILENCE_S: Final = 0.3
 _logger = logging.getLogger(__name__)
 
 
-class _StandbyState(IntEnum):
-    WITHOUT_OUTCOMES = 0
-    READY = 1
-    WRITING = 2  # with outcomes
+class _StandbyState(msgspec.Struct, frozen=True, array_like=True):
+    silence_s: float | None  # None before its first outcome
+    is_writing: bool
 
 
 def _get_standby_state(driver: ControllerDriver) -> _StandbyState:
-    if driver.silence_s > _STANDBY_SILENCE_S:
-        return _StandbyState.WITHOUT_OUTCOMES
-    return _StandbyState.WRITING if driver.is_writing else _StandbyState.READY
+    silence_s = driver.silence_s
+    return _StandbyState(silence_s if silence_s < math.inf else None, driver.is_writing)
 
 
 def _answer_standby(driver: ControllerDriver, state: _StandbyState) -> float:
     """Return the lease of driver. It stops writing only once the standby reaches the controller."""
-    if state is _StandbyState.WITHOUT_OUTCOMES or driver.silence_s < _PRIMARY_SILENCE_S:
+    # Before its first outcome, a process has only its saved map, which may lack zones.
+    is_standby_ahead = state.silence_s is not None and (
+        driver.silence_s == math.inf
+        or (state.silence_s <= _STANDBY_SILENCE_S and driver.silence_s >= _PRIMARY_SILENCE_S)
+    )
+    if not is_standby_ahead:
         return driver.remaining_lease_s
-    if state is _StandbyState.WRITING:
+    if state.is_writing:
         driver.suspend_writes(_LEASE_S)
     return 0
 

@@ -44,6 +44,7 @@ class _Process:
     address: str
     # The first and the last time at which a local replica served with no other peer.
     sole_peer_times: tuple[datetime, datetime] | None = None
+    return_interval: float = -math.inf  # of its latest attempt since it was displaced
 
 
 @dataclass
@@ -83,7 +84,11 @@ class PeerProcesses:
             return Verdict.ADMITTED
         ids = [item.id for item in admitted]
         if is_replaced := process_id in ids:
-            self._report_fork(peer, [*admitted][ids.index(process_id) + 1 :])
+            displaced, *successors = [*admitted][ids.index(process_id) :]
+            # While it keeps being refused here, it gives up its other links, and cannot serve.
+            if self._interval_count > displaced.return_interval + _DUPLICATE_INTERVAL_COUNT:
+                self._report_fork(peer, successors)
+            displaced.return_interval = self._interval_count
         addresses = self.configured_addresses.get(peer[0], ())
         if is_connected and (admitted[-1].address in addresses or address not in addresses):
             return self._refuse_duplicate(peer, process)
