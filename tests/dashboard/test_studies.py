@@ -212,3 +212,35 @@ def test_page_states_the_end_of_an_archive_that_has_stopped(page, server):
     page.click("#period button")
     expect(page.locator("#ranking > button")).to_have_count(2)
     expect(page.locator("#banner")).to_be_hidden()
+
+
+def test_time_that_daylight_saving_skips_or_repeats_is_refused(page, server):
+    page.goto(f"{server[0]}/#token={TOKEN}")
+    expect(page.locator("#ranking > button")).to_have_count(2)
+    for text, message in (("2024-03-10T02:30", "does not exist"), ("2023-11-05T01:30", "twice")):
+        page.fill("#from", text)
+        page.click("#period button")
+        expect(page.locator("#banner")).to_contain_text(message)
+
+
+def test_diagram_has_no_zeros_for_the_sides_of_named_approaches(page, server):
+    page.goto(f"{server[0]}/#token={TOKEN}")
+    expect(page.locator(".leg[data-side=north] [data-movement]")).to_have_count(3)
+    rows = [
+        {"leg": leg, "movement": movement, "volume": "4", "observed_share": "1"}
+        for leg, movement in (("Elm", "left"), ("north", "crosswalk"), ("School", "crosswalk"))
+    ]
+    script = "async (rows) => (await import(URL)).renderTurningDiagram(rows)"
+    module_url = "new URL('studies_volumes.js', document.querySelector('script[src]').src)"
+    page.evaluate(script.replace("URL", module_url), rows)
+    expect(page.locator(".leg:has([data-movement]) .name")).to_have_text(["Elm"])
+
+
+def test_ranking_says_that_it_is_cut(page, server):
+    def repeat_rows(route):
+        header, _, rows = route.fetch().text().partition("\n")
+        route.fulfill(body=f"{header}\n{rows * 30}")
+
+    page.route(re.compile(r"rank=rate"), repeat_rows)
+    page.goto(f"{server[0]}/#token={TOKEN}")
+    expect(page.locator("#ranking-summary")).to_have_text("50 of 60")

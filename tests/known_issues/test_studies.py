@@ -23,11 +23,11 @@ def get_rank(archive, *options):
     return archive.run_query("conflicts", "--rank=rate", "--intersection=id:0", *options)[0]
 
 
-@mark_known_issue("a passage is dated to its end, and that minute sees only 30 s before its start")
+@mark_known_issue("the minute that completes a passage sees only 30 s before its start")
 @pytest.mark.parametrize(
     ("class_name", "waypoints"),
     [
-        ("bus", [(0, -40, -2), (6, 20, -2), (51, 20, -2), (55, 40, -2)]),
+        ("car", [(0, -40, -5), (3, -10, -5), (4, -7, -8), (49, -7, -8), (53, -5, -40)]),
         ("pedestrian", [(0, -10, 12), (7, 0, 12), (52, 0, 12), (59, 10, 12)]),
     ],
 )

@@ -218,6 +218,14 @@ def test_only_road_users_who_pass_within_an_ignored_area_are_not_counted(tmp_pat
     scene.add_user(START, [*waypoints, (28, 40, -6)], "bus")
     content = format_collection(features, polefuse_map_version=1).encode()
     assert list_passages(tmp_path, scene, map_content=content) == [
-        ("south", "crosswalk", "pedestrian"),
         ("west", "through", "bus"),
+        ("south", "crosswalk", "pedestrian"),
     ]
+
+
+@pytest.mark.parametrize("start_s", [5, 20, 40, 53, 56])
+@pytest.mark.parametrize(("x_m", "wait_s"), [(14, 45), (20, 45), (20, 130)])
+def test_bus_that_waits_long_after_the_centre_is_counted_once(tmp_path, start_s, x_m, wait_s):
+    waypoints = [(0, -40, -2), (6, x_m, -2), (6 + wait_s, x_m, -2), (10 + wait_s, 40, -2)]
+    (scene := Scene()).add_user(MIDNIGHT + 10 * start_s, waypoints, "bus")
+    assert list_passages(tmp_path, scene, 4) == [("west", "through", "bus")]

@@ -75,15 +75,30 @@ def _find_closest_sample(samples: Rows, start: int, last: int) -> int:
 
 
 @internal_kernel
+def _find_completion(samples: Rows, closest: int, last: int) -> int:
+    """Return the first sample after closest that shows the departure, or else last.
+
+    A period that starts anywhere within _CENTRE_RADIUS_M finds the same one. A period that starts
+    during a later wait sees no approach, so the passage must not be dated after that wait.
+    """
+    min_radius_m = max(_get_radius(samples[closest]), _CENTRE_RADIUS_M) + _MIN_DEPARTURE_M
+    for index in range(closest, last):
+        if _get_radius(samples[index]) > min_radius_m:
+            return index
+    return last
+
+
+@internal_kernel
 def _is_passage(samples: Rows, entry: int, last: int) -> bool:
-    closest = samples[_find_closest_sample(samples, entry, last)]
+    index = _find_closest_sample(samples, entry, last)
+    closest, departure = samples[index], samples[_find_completion(samples, index, last)]
     radius_m, travel_m = _get_radius(closest), 0.0
     for end in (samples[entry], samples[last]):
         travel_m += math.hypot(end["x_m"] - closest["x_m"], end["y_m"] - closest["y_m"])
     has_approach = _get_radius(samples[entry]) > radius_m + _MIN_APPROACH_M
     return (
         (has_approach or radius_m < _CENTRE_RADIUS_M)
-        and _get_radius(samples[last]) > radius_m + _MIN_DEPARTURE_M
+        and _get_radius(departure) > radius_m + _MIN_DEPARTURE_M
         and travel_m > _MIN_TRAVEL_M
     )
 
@@ -129,9 +144,11 @@ def find_vehicle_passages(trajectories: Trajectories) -> Rows:
     for index, (user_index, entry, last) in enumerate(found):
         user, passage = users[user_index], passages[index]
         samples = trajectories.samples[user["start"] : user["start"] + user["frame_count"]]
-        closest = _find_closest_sample(samples, max(entry, last - MAX_COMPLETION_FRAMES), last)
-        passage["road_user"], passage["frame"] = user_index, user["first_frame"] + closest
-        passage["sample"] = user["start"] + _find_closest_sample(samples, entry, last)
+        closest = _find_closest_sample(samples, entry, last)
+        end = _find_completion(samples, closest, last)
+        dated = _find_closest_sample(samples, max(entry, end - MAX_COMPLETION_FRAMES), end)
+        passage["road_user"], passage["frame"] = user_index, user["first_frame"] + dated
+        passage["sample"] = user["start"] + closest
         passage["entry_rad"] = _estimate_direction(samples, entry, 1)
         passage["exit_rad"] = _estimate_direction(samples, last, -1)
         passage["x_m"], passage["y_m"] = samples[entry]["x_m"], samples[entry]["y_m"]

@@ -64,6 +64,7 @@ function restartLoading() {
 function renderRanking() {
   const text = getElement("search").value.trim().toLowerCase();
   const matches = ranks.filter(({ id, name }) => name.toLowerCase().includes(text) || String(id) === text);
+  setText("ranking-summary", matches.length > LISTED_INTERSECTION_COUNT ? `${LISTED_INTERSECTION_COUNT} of ${matches.length}` : "");
   updateRows(getElement("ranking"), "button", matches.slice(0, LISTED_INTERSECTION_COUNT), (row, rank) => {
     const worst = rank.max_severity === null ? "" : `, worst ${rank.max_severity}`;
     const found = rank.conflicts === null ? "" : `${formatCount(Number(rank.conflicts), "conflict")}${worst} · `;
@@ -165,8 +166,10 @@ async function showPeriod() {
     if (parameters.from < extent.stop_frame) parameters.to ||= extent.stop_frame;
   }
   const key = getElement("rank").value;
+  // The server refuses a local time that daylight saving skips or repeats, which Date would guess.
+  const [from, to] = ["from", "to"].map((id) => getElement(id).value || parameters[id]);
   const [rows, { intersections }] = await Promise.all([
-    client.fetchRows("/v1/conflicts", { ...parameters, rank: key }, signal),
+    client.fetchRows("/v1/conflicts", { ...parameters, from, to, rank: key }, signal),
     client.fetchJson("/v1/site", {}, signal),
   ]);
   const itemsById = new Map(intersections.map((item) => [String(item.id), item]));

@@ -76,8 +76,11 @@ function createLeg(name, side, ...children) {
 export function renderTurningDiagram(rows) {
   const vehicleRows = rows.filter((row) => !isCrossing(row));
   const observedShare = Number((vehicleRows[0] ?? rows[0])?.observed_share);
+  const hasNamedLegs = vehicleRows.some(({ leg }) => leg !== "all" && !ARROWS.has(leg));
   const legs = [...Map.groupBy(rows.filter(({ leg }) => leg !== "all"), (row) => row.leg)].map(([leg, items]) => {
-    const turns = TURN_NAMES.flatMap((movement, index) => {
+    // The vehicles of a side that has only crossings may be counted under an approach's name.
+    const hasTurns = !items.every(isCrossing) || (ARROWS.has(leg) && !hasNamedLegs);
+    const turns = (hasTurns ? TURN_NAMES : []).flatMap((movement, index) => {
       const selected = items.filter((row) => row.movement === movement);
       const label = ARROWS.get(leg)?.[index] ?? formatIdentifier(movement);
       const element = createElement("span", "", `${label} ${formatVolume(selected, observedShare)}`);
