@@ -25,6 +25,16 @@ Layouts now have both. Even so, such road users are few among all, so the table 
 
 "Amid clutter" is `benchmarks.detection_recording` with 25 intersections, whose false detections all score over 0.7 and last for seconds.
 
+## Result
+
+Layouts 2000 to 2095, in percent. The last row also has the concurrent changes to the observed area, and a lower `prior_transient_rate` that [did not ship](bug-weak-detection-late-after-start.md).
+
+| | Confident absent | Worst layout | Seen by one sensor, absent | False, without a fault | Covered but unobserved, without a fault |
+|---|--:|--:|--:|--:|--:|
+| 0.3.0, which has no unobserved area | 0.00 | 0.4 | 0.02 | 0.49 | 0.02 |
+| 01a55688 | 0.06 | 3.3 | 0.31 | 0.06 | 1.77 |
+| Now | 0.00 | 0.0 | 0.00 | 0.10 | 1.82 |
+
 ## Costs
 
 - False objects on that recording nearly doubled, as above. A lasting, confident false source where no other sensor has seen traffic cannot be told from a road user.

@@ -11,6 +11,6 @@ The model of duplicates then decides, as for any two slots.
 **What failed.** At first it sufficed that one sensor supported both slots. A camera that reports a bus's nearest corner passes its one box from slot to slot,
 and two of six such scenes then had wrong objects.
 
-**Cost.** A detector that gives one long vehicle two boxes over 2.7 m apart in most images, such as a tractor and its trailer, now publishes two vehicles.
+**Cost.** A detector without sizes that gives one long vehicle two boxes over 2.7 m apart in most images can now publish two vehicles.
 
 **Test.** `tests/fusion/test_short_trucks.py`.
