@@ -15,3 +15,5 @@ Dividing by all archived time was rejected, because unseen conflicts would then 
 | Every day has partly observed results | 0.30 to 0.32 s | 1.56 to 1.78 s |
 
 **Test.** `test_rate_has_only_the_conflicts_of_the_observed_time`.
+
+The reproduction now gives that intersection a rate of 0 for its few observed seconds, beside its 4 conflicts. A rate with a small `observed_share` is still a poor estimate.
