@@ -1,6 +1,6 @@
 # Road users who waited over 30 s inside the intersection were not counted
 
-**Found by** a tester, a model, on real processes (`archive/long-wait-not-counted`). It is fixed only for waits beyond the centre.
+**Found by** a tester, a model, on real processes (`archive/long-wait-not-counted`). It is fixed only for waits over 13 m beyond the centre, so the reproduction now loses 3 of its 6 road users instead of all.
 
 **Cause.** A passage was dated to the last 6 s before the vehicle left the circle of 26 m. That minute sees only 30 s before its start, where the vehicle already stood, so it found no approach.
 
