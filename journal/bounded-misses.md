@@ -35,8 +35,11 @@ Layouts 2000 to 2095, in percent. The last row also has the concurrent changes t
 | 01a55688 | 0.06 | 3.3 | 0.31 | 0.06 | 1.77 |
 | Now | 0.00 | 0.0 | 0.00 | 0.10 | 1.82 |
 
+On the final source, layouts 3000 to 3095 have 0.00, 0.0, 0.00, 0.07 and 2.00. The 68 external scenes with correct surveys among seeds 2000 to 2095 have an error of 2.6%, 96% of the collisions warned and 29 false alarms an hour.
+
 ## Costs
 
 - False objects on that recording nearly doubled, as above. A lasting, confident false source where no other sensor has seen traffic cannot be told from a road user.
 - On 56 tuning scenes of the external suite, the error rose from 2.70 to 2.83%, and false alarms from 24 to 26 an hour. The same collisions' share, 90%, is warned.
+- [Weak radar ghosts](bug-weak-radar-ghosts-published.md) beside the lanes are now published.
 - Each pole's declared polygons take 1.5 kB. No format changed.
