@@ -90,7 +90,7 @@ One of those failures was a wrong label: a frame that a paused node proposed 700
 - Accident 181001316 showed a member that answered 410 from its own files while its peers served a returned proof. A read of a lost frame now always asks the reachable peers, which costs it a round trip.
 - Proofs hide three planted faults, which now plant more: the lowest ballot also overrides a proof, a restore's dropped values are not copied back, and the owner of a lone vote writes first.
 
-With these checkers, the previous code fails 133 of 200 register schedules. From seed 191000000, 2,000 schedules of each of the three kinds pass. From seed 181000000, one of 6,000 had failed: the read above.
+With these checkers, the previous code fails 133 of 200 register schedules. From each of the seeds 191000000 and 201000000, 2,000 schedules of each of the three kinds pass. From seed 181000000, one of 6,000 had failed: the read above.
 
 Spin checks the rule in `witnesses/held_votes`, `any_order` and `proof_exchange`, and fails without each of `two_proofs`, `shared_proof` and `proof_retention`. Within two ballots, it finds no violation if a member that is no witness sends a receipt, so that rule rests on the argument alone.
 

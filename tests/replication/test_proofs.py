@@ -15,6 +15,8 @@ from polefuse.simulation.schedules.schedule import (
     FaultKind,
 )
 from polefuse.simulation.schedules.trace import OUTAGE_OUTCOME, get_capture_ns, get_frame
+from polefuse.storage.requests import WriteHistory
+from polefuse.storage.values import HistoryEntry
 from tests.support.replication.clock_steps import (
     build_restart,
     install_backup,
@@ -175,6 +177,18 @@ def test_proof_on_a_returning_volume_replaces_a_loss_only_from_two_disks():
 
 def test_member_that_has_stored_a_loss_serves_the_proofs_of_its_peers():
     assert check_seed(181001316, ScheduleKind.ACCIDENT)[0] == {}
+
+
+def test_cached_loss_does_not_hide_a_result_that_no_manifest_has_listed():
+    cluster, frame = (
+        build_cluster(*build_restart(5), is_single_fault=False),
+        get_frame(5500 * 10**6),
+    )
+    cluster.environment.run_until(6 * SECOND_NS)
+    process = cluster.processes[0]
+    run_to_condition(cluster, lambda: frame in process.replica._learner.lost)
+    process._storage.execute_requests([WriteHistory([HistoryEntry(frame, frame + 1, b"result")])])
+    assert read_frame(cluster, 2, frame).outcomes == [b"result"]
 
 
 def test_former_member_retires_only_after_its_results_have_replaced_the_losses(monkeypatch):

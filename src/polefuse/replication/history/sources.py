@@ -187,6 +187,9 @@ class HistorySources:
         entries = []
         for span in sorted(self._learner.list_cached_spans(start, stop), key=lambda s: s.start):
             if span.start <= start < min(span.stop, stop) and max_bytes > 0:
+                # The files can hold an outcome that no manifest listed when the loss was decided.
+                if span.value.outcome == LOST_OUTCOME and self._is_on_disk(start):
+                    break
                 entries.append(HistoryEntry(start, min(span.stop, stop), span.value.outcome))
                 start = span.stop
                 max_bytes -= len(span.value.outcome)

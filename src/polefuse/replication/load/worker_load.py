@@ -42,7 +42,8 @@ _SMOOTHING: Final = 0.25
 _FAILOVER_FACTOR: Final = 1.35
 # From this utilization, a failover to a worker that is also slowed can saturate it.
 _EXPOSED_UTILIZATION: Final = 0.5
-# From this utilization, a write waits in the queue for longer than one more message costs.
+# From this utilization, a write's wait in the queue is worth one more message. This value and
+# _FAILOVER_MARGIN_NS are fitted to the load tests: see journal/two-proofs.md.
 _PARALLEL_WRITE_UTILIZATION: Final = 0.53
 _MIN_BACKGROUND_SHARE: Final = 0.05
 _MIN_STOLEN_SHARE: Final = 0.3
