@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support.fusion.proposals import assert_no_faults, watch_site
-from tests.support.fusion.turned_sensors import CAMERA_AND_RADAR, HALVES, TwoSensorSite
+from tests.support.fusion.turned_sensors import CAMERA_AND_RADAR, HALVES, GhostSite, TwoSensorSite
 
 
 @pytest.mark.parametrize(
@@ -35,3 +35,13 @@ def test_pole_with_a_late_sensor_is_excluded(seed, names):
     counts = site.count_errors(90)
     assert counts["false"] + counts["missed"] < 0.005 * counts["road_user"]
     assert site.get_fusion().pole_health.weights.tolist() == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("seed", "names", "kind", "share"),
+    [(2, ("camera",), "trailer", 0.15), (3, CAMERA_AND_RADAR, "echo", 0.3)],
+)
+def test_pole_with_second_objects_for_a_minority_of_vehicles_stays_fused(seed, names, kind, share):
+    site = GhostSite(seed, names, 2, kind, share)
+    for health in watch_site(site, 100):
+        assert health.weights.all(), f"at {site.get_time_s(site.frame):.1f} s"

@@ -3,6 +3,9 @@
 import cmath
 import math
 
+import numpy as np
+
+from polefuse.constants import BUS
 from tests.support.fusion.detection_site import Case, DetectionSite
 
 HALVES, CAMERA_AND_RADAR = ("left", "right"), ("camera", "radar")
@@ -29,6 +32,34 @@ class TwoSensorSite(DetectionSite):
         if name not in HALVES:
             return detections
         return [item for item in detections if (item["y_m"] > 0) == (name == "left")]
+
+
+class GhostSite(TwoSensorSite):
+    """The last sensor of pole 0 reports a second object for a share of the vehicles.
+
+    That is a `trailer` 5.5 m behind the vehicle, or an `echo` 17° beside it.
+    """
+
+    def __init__(self, seed, names, pole_count, kind, share):
+        self._kind, self._share, self._ghosts = kind, share, None
+        super().__init__(seed, names, pole_count)
+
+    def _create_ghost(self, user):
+        origin_m, positions_m = self.sensors[0].position_m, np.array(user.positions_m)
+        if self._kind == "trailer":
+            return user._replace(positions_m=(positions_m - 5.5 * user.direction).tolist())
+        offsets_m = (positions_m - origin_m) * cmath.rect(1, math.radians(17))
+        return user._replace(positions_m=(origin_m + offsets_m).tolist())
+
+    def _detect_users(self, sensor, name, users, time_s):
+        if self._ghosts is None:
+            random = np.random.default_rng(self.case.seed)
+            vehicles = [user for user in users if user.class_index <= BUS]
+            self._ghosts = [
+                self._create_ghost(user) for user in vehicles if random.random() < self._share
+            ]
+        has_ghosts = sensor is self.sensors[0] and name == self.case.sensor_names[0][-1]
+        return super()._detect_users(sensor, name, users + self._ghosts * has_ghosts, time_s)
 
 
 def create_knocked_pole(seed, turn_deg):

@@ -51,9 +51,9 @@ In each frame:
   two others agree, in seven of 32 directions, or if its objects report a speed but stay in place. A
   pole that has never agreed may watch other lanes, so it must lack them on the paths of its own
   road users, unless its objects form no tracks.
-- Test single sensors. Module: `turned_sensors`. A pole is also excluded as inconsistent if, in some
-  directions, it keeps reporting its partners' road users turned by one angle, or late by one
-  lag of up to 0.75 s.
+- Test single sensors. Module: `turned_sensors`, `voters`. A pole is also excluded as inconsistent
+  if, in some directions, it reports most of its partners' road users turned by one angle, or late
+  by one lag of up to 0.75 s.
 - Learn the view. Module: `field_of_view`. Detections and misses by bearing tell the filter where a
   camera's silence means nothing.
 

@@ -182,9 +182,18 @@ class SectorCalibration:
         return self._pose_errors
 
     def list_proposals(self) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
-        """Return the estimated errors [pole, ERROR_COUNT], and whether they exclude each pole."""
-        errors = self._state.groups["estimate"]["errors"][self._pole_index]
-        return errors, np.array(self._state.monitors["is_rejected"])
+        """Return errors [pole, ERROR_COUNT], and whether they locate an excluded pole's tokens.
+
+        A rejected pole has its estimate. One with a turned sensor has the accepted values and its
+        knock, which hold for its other sensors.
+        """
+        groups, monitors = self._state.groups, self._state.monitors
+        errors = groups["estimate"]["errors"][self._pole_index]
+        is_turned = monitors["has_turned_sensor"] & ~monitors["is_rejected"]
+        if is_turned.any():
+            errors[is_turned] = groups["priors"][self._pole_index][is_turned]
+            errors[is_turned, :POSE_COUNT] += monitors["knock"][is_turned]
+        return errors, np.asarray(monitors["is_rejected"] | is_turned)
 
     def list_survey_statuses(self) -> NDArray[np.uint8]:
         """Return the SurveyStatus of each intersection."""

@@ -221,6 +221,7 @@ class SnapshotCodec:
         rows = rows[monitors["turn_peaks"][rows].any(axis=1)]
         self._state.turn_sums[rows] = monitors["turn_peaks"][rows] = 0
         monitors["has_turned_sensor"][rows] = False
+        monitors["voter_evidence"][rows] = monitors["voter_count"][rows] = 0
 
     def _build_records(self, rows: NDArray[np.int64], dtype: np.dtype[np.void]) -> RecordArray:
         groups, index = self._state.groups, (self._group_rows[rows], self._members[rows])

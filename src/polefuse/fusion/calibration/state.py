@@ -31,6 +31,7 @@ LOG_LENGTH: Final = 1024
 MAX_PATH_POINTS: Final = 128
 WEDGE_COUNT, TURN_BIN_COUNT = 16, 240
 SENSOR_BIN_COUNT: Final = TURN_BIN_COUNT + 16  # the bins of a turn, and then those of a lag
+MAX_VOTERS: Final = 64
 MOVED_EVIDENCE: Final = 4.0  # the movement_log_odds from which a pole counts as moved
 # Poles detect the categories of road users up to different ranges, which ascend in this order.
 CATEGORY_COUNT: Final = 3
@@ -137,6 +138,14 @@ REVIEW_DTYPE: Final = np.dtype(
     align=True,
 )
 
+# One road user's part in a pole's voter_evidence. See voters.py.
+_VOTER_DTYPE: Final = np.dtype(
+    [
+        ("object_id", np.uint32),
+        *((name, np.float32) for name in ("vote_count", "match_count", "gain", "cost")),
+    ]
+)
+
 # The flags of a monitor that exclude its pole or make it doubtful, or describe its proposal.
 FAULT_FLAGS: Final = (
     *("is_frozen", "is_inconsistent", "is_distorted"),
@@ -184,6 +193,10 @@ MONITOR_DTYPE: Final = np.dtype(
         ("fast_offsets_m", np.complex64, MAX_FAST_TOKENS),
         ("fast_speeds_m_s", np.float32, MAX_FAST_TOKENS),
         ("standstill_evidence", np.float32),
+        # See voters.py.
+        ("voter_evidence", np.float32),
+        ("voter_count", np.int64),  # of the records that were ever added to voters
+        ("voters", _VOTER_DTYPE, MAX_VOTERS),  # a ring buffer
     ],
     align=True,
 )

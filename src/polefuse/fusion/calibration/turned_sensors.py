@@ -8,6 +8,8 @@ so it is excluded until its sightings in those wedges match again.
 
 A late sensor reports a vehicle behind its position, and votes for that lag in the same way. The
 lags end below the headways of real traffic.
+
+Trailers and radar ghosts cast such votes too, so an exclusion also needs the test in voters.py.
 """
 
 import cmath
@@ -29,9 +31,11 @@ from polefuse.fusion.calibration.matching import (
 from polefuse.fusion.calibration.state import (
     SENSOR_BIN_COUNT,
     TURN_BIN_COUNT,
+    VEHICLE_CATEGORY,
     WEDGE_COUNT,
     CalibrationState,
 )
+from polefuse.fusion.calibration.voters import MIN_VOTER_EVIDENCE, record_match, record_vote
 from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
@@ -126,9 +130,16 @@ def _add_witness(
             scene, witness
         ):
             has_vote |= _compare_rows(state, group, row, witness, origin_m)
+    is_matched, peak = bool(scene.witness_masks[witness] >> member & 1), 0.0
+    sighting = get_sighting(scene, group, state.sightings, witness)
+    if has_vote and sighting.has_velocity:  # or an abstention, as most pairs of a late sensor are
+        record_vote(monitor, sighting.object_id, scene.novelties[witness], is_matched)
+    elif is_matched and monitor.voter_evidence and sighting.has_velocity:
+        # Other road users are too slow to show a lag.
+        is_vehicle = get_category(scene, witness) == VEHICLE_CATEGORY
+        record_match(monitor, sighting.object_id, scene.novelties[witness] * is_vehicle)
     if not (has_vote or monitor.turn_peaks[wedge]):
         return
-    is_matched, peak = scene.witness_masks[witness] >> member & 1, 0.0
     turn_step_m = _BIN_RAD * measure_length(offset_m)
     lag_step_m = _LAG_BIN_S * measure_speed(scene, witness)
     for index in range(SENSOR_BIN_COUNT):
@@ -184,7 +195,8 @@ def check_sensors(state: CalibrationState, group: Record) -> bool:
                 _add_witness(state, group, member, witness, state.turn_sums[row])
         previous, evidence = monitor.turn_evidence, _measure_evidence(monitor, state.turn_sums[row])
         threshold = _RECOVERED_EVIDENCE if monitor.has_turned_sensor else _TURNED_EVIDENCE
-        may_be_turned = monitor.has_turned_sensor or not monitor.has_proposal
+        has_majority = monitor.voter_evidence >= MIN_VOTER_EVIDENCE
+        may_be_turned = monitor.has_turned_sensor or (has_majority and not monitor.has_proposal)
         monitor.has_turned_sensor = may_be_turned and evidence > threshold
         monitor.turn_evidence = evidence
         is_suspect |= monitor.turn_evidence > max(previous, _SUSPECT_EVIDENCE)
