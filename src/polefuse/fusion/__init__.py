@@ -2,7 +2,8 @@
 
 Fusion turns the tokens that arrive for a frame into each intersection's objects and hazards. One
 `SectorFusion` object handles a whole sector in one coordinate frame, so a pole also contributes to
-the neighbouring intersections that it can see.
+the neighbouring intersections that it can see. There, it yields to their own poles if its positions
+disagree with theirs (`foreign_tokens`).
 
 The output depends on what the tokens measure. Their order, their indices and duplicates change no
 bit of it. Frames may be skipped. A token that was not granted, or was lost, is not a missed

@@ -17,6 +17,11 @@ from polefuse.fusion.assignment import (
 )
 from polefuse.fusion.deferral import DOUBTFUL_EXISTENCE, MAX_DEFERRED_SPEED_M_S
 from polefuse.fusion.first_steps import compute_step_odds, has_unsent_sighting, lacks_velocity
+from polefuse.fusion.foreign_tokens import (
+    conclude_first_offer,
+    is_pair_allowed,
+    prepare_first_offer,
+)
 from polefuse.fusion.grid import SEARCH_SPEED_M_S, find_pairs
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_token_slot
@@ -153,8 +158,10 @@ def _match_tokens(workspace: Workspace, rows: NDArray[np.int32], first_id: int) 
     """
     table, tokens, count = workspace.table, workspace.tokens, 0
     pairs = workspace.candidates[: _score_pairs(workspace, rows, _list_pairs(workspace, rows))]
+    has_foreign_token = False
     for pair in pairs:
         token = tokens[pair.token_row]
+        has_foreign_token |= (token.is_suspect != 0) | (token.survey_variance_m2 > 0)
         sensor = (token.pole_row & MAX_GROUP_POLES - 1) * SENSORS_PER_POLE + token.sensor_index
         pair.slot_key = sensor * len(pairs) + workspace.nearby_pairs.slot_numbers[pair.slot_index]
         prefetch_links(table.links, np.int64(pair.slot_index).item())
@@ -163,6 +170,11 @@ def _match_tokens(workspace: Workspace, rows: NDArray[np.int32], first_id: int) 
             slot, pairs[count] = table.slots[pair.slot_index], pair
             is_new = slot.birth_frame == table.counters[0].frame
             count += is_new and count_frames(first_id, slot.object_id) >= 0
+        pairs = pairs[:count]
+    elif has_foreign_token:
+        for pair in pairs:
+            pairs[count], slot_index = pair, np.int64(pair.slot_index).item()
+            count += is_pair_allowed(workspace, slot_index, tokens[pair.token_row])
         pairs = pairs[:count]
     assign_tokens(table, tokens, pairs, workspace.assignment_values)
 
@@ -233,6 +245,26 @@ def _assign_slots(
 
 
 @internal_kernel
+def _assign_foreign_tokens(workspace: Workspace, rows: NDArray[np.int32]) -> int:
+    """Link suspect tokens to slots with priority. Move the other rows to the front; count them."""
+    tokens, foreign_rows, count = workspace.tokens, workspace.nearby_pairs.foreign_rows, 0
+    for row in rows:
+        foreign_rows[count] = row
+        count += prepare_first_offer(workspace, tokens[np.uint64(row)])
+    if count == 0:
+        return len(rows)
+    _match_tokens(workspace, foreign_rows[:count], _ANY_ID)
+    for row in foreign_rows[:count]:
+        if conclude_first_offer(workspace, tokens[row]):
+            _link_token(workspace.table, tokens[row])
+    count = 0
+    for row in rows:
+        rows[count] = row
+        count += tokens[np.uint64(row)].slot_index == NO_SLOT
+    return count
+
+
+@internal_kernel
 def _take_next_sensor(tokens: RecordArray, rows: NDArray[np.int32], out: NDArray[np.int32]) -> int:
     """Move the rows of the first pole's first sensor to out, and the others to the end of rows."""
     pole_row, sensor_index, end = tokens[rows[0]].pole_row, SENSORS_PER_POLE, 0
@@ -265,6 +297,7 @@ def associate_poles(workspace: Workspace, poles: RecordArray) -> None:
     for pole in poles:
         for row in range(pole.token_start, pole.token_end if pole.weight > 0 else 0):
             rows[np.uint64(count)], count = row, count + 1
+    count = _assign_foreign_tokens(workspace, rows[:count])
     # Existing slots explain nearly all tokens, so the sensors are first matched with them together.
     # The rules for detections depend on the previous sensor's links, and need one at a time.
     rows, first_id, is_sequential = rows[:count], _ANY_ID, table.parameters[0].reads_detections > 0

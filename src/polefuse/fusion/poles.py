@@ -12,6 +12,10 @@ from polefuse.jit import internal_kernel
 from polefuse.simd.vectors import Value, convert_to_int32, select_lanes
 
 BEARING_BIN_COUNT: Final = 32
+# Within this distance of a centre, its own poles have priority; see foreign_tokens.py. A displaced
+# slot of a neighbour's poles then ends before it reaches SCORED_RADIUS_M.
+PRIORITY_RADIUS_M: Final = 60.0
+OFFSET_BIN_COUNT: Final = 8
 
 POLE_DTYPE: Final = np.dtype(
     [
@@ -34,6 +38,7 @@ POLE_DTYPE: Final = np.dtype(
         # The share of its tokens that do not continue an earlier one, and its excess (CUSUM).
         *((name, np.float32) for name in ("anomaly_rate", "anomaly_excess")),
         ("configured_heading_rad", np.float32),
+        ("own_radius_m", np.float32),  # around its centre, within which no token is foreign
         ("is_doubtful", np.int32),  # it is fused, although its objects may be misplaced
         # By sensor, along and across the line of sight. See noise_floor.py.
         ("scatter_sums_m2", np.float32, (SENSORS_PER_POLE, 2)),
@@ -41,6 +46,9 @@ POLE_DTYPE: Final = np.dtype(
         # By sensor. See noise_scale.py.
         ("log_noise_scales", np.float32, SENSORS_PER_POLE),
         ("noise_sample_counts", np.float32, SENSORS_PER_POLE),
+        # By bearing, decaying sums over its foreign tokens: the count, the weight, and the weighted
+        # x_m and y_m of the offset from their slots.
+        ("offset_sums", np.float32, (OFFSET_BIN_COUNT, 4)),
         ("visibilities", np.float32, BEARING_BIN_COUNT),  # P(a bearing is in the camera's field)
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set
         # The slot that last fused each token index, or NO_SLOT. It may have been reused since.
@@ -67,6 +75,11 @@ def create_poles(layout: SectorLayout) -> RecordArray:
     poles["intersection_row"] = layout.pole_intersection_rows
     poles["configured_heading_rad"] = layout.pole_heading_rad
     poles["weight"], poles["slot_indices"] = 1, NO_SLOT
+    centres_m = layout.intersection_xy_m @ [1, 1j]
+    spacings_m = abs(centres_m - centres_m[:, None])
+    np.fill_diagonal(spacings_m, np.inf)
+    nearest_m = spacings_m.min(axis=1)[layout.pole_intersection_rows]
+    poles["own_radius_m"] = np.maximum(nearest_m / 2, nearest_m - PRIORITY_RADIUS_M)
     return poles
 
 

@@ -83,6 +83,9 @@ TOKEN_DTYPE: Final = np.dtype(
         *((name, np.float32, 2) for name in ("log_sizes", "log_size_variances")),  # length, width
         ("scatter_m2", np.float32),  # of its sensor, summed over both axes; see noise_floor.py
         ("noise_scale", np.float32),  # of its position variance in the filter; see noise_scale.py
+        ("is_suspect", np.int32),  # see foreign_tokens.py
+        ("survey_variance_m2", np.float32),  # the part of xx_m2 and yy_m2 that it adds
+        *((name, np.float32) for name in ("sensor_xx_m2", "sensor_yy_m2")),  # before it did
     ]
 )
 

@@ -359,7 +359,7 @@ def sum_block(workspace: Workspace, rows: NDArray[np.int32]) -> None:
         own_slot = table.slots[source.slot_index]
         if parameters.reads_detections:
             own_slot.is_deferred &= features.position_surprise <= 1
-            if sample_mask >> lane & 1:
+            if sample_mask >> lane & 1 and source.survey_variance_m2 == 0:
                 distance = 8 * features.position_surprise + 2  # See _add_position.
                 update_noise_scale(pole, source, own_slot, distance, frame)
         else:

@@ -49,9 +49,10 @@ class NearbyPairs(NamedTuple):
     """Scratch space for the pairs of a slot and one of a few poles' tokens, or another slot."""
 
     group_rows: NDArray[np.int32]  # the tokens of those poles
+    foreign_rows: NDArray[np.int32]  # those of them that foreign_tokens.py describes
     sensor_rows: NDArray[np.int32]  # the tokens of one sensor
     codes: NDArray[np.int32]  # [pair], from grid.find_pairs
-    token_keys: NDArray[np.int32]  # [pair], an index into group_rows or sensor_rows
+    token_keys: NDArray[np.int32]  # [pair], an index into one of those three
     odds: NDArray[np.float32]  # [lane]
     slot_numbers: NDArray[np.int32]  # [slot], distinct and small for the slots of candidates
 
@@ -138,6 +139,7 @@ def allocate_workspace(
         sort_keys=np.zeros((2, MAX_GROUP_TOKENS + LANE_COUNT), np.int32),
         nearby_pairs=NearbyPairs(
             group_rows=np.empty(MAX_GROUP_TOKENS, np.int32),
+            foreign_rows=np.empty(MAX_GROUP_TOKENS, np.int32),
             sensor_rows=np.empty(TOKENS_PER_POLE + 1, np.int32),
             codes=np.empty(_MAX_NEARBY_PAIRS, np.int32),
             token_keys=np.empty(_MAX_NEARBY_PAIRS, np.int32),

@@ -147,6 +147,7 @@ def add_position(view: Record, slot: Record, token: Record) -> None:
     view.mean_residual_m += step_m * gain
     view.residual_variance_m2 += gain * (step_m.real**2 + step_m.imag**2) / 2
     view.residual_variance_m2 *= 1 - gain
+    view.residual_count *= token.survey_variance_m2 == 0  # Its offset shows no second road user.
     view.position_m = complex(token.x_m, token.y_m)
     view.variance_m2, view.scatter_m2 = (token.xx_m2 + token.yy_m2) / 2, token.scatter_m2 / 2
 

@@ -1,0 +1,144 @@
+"""Gives an intersection's own poles priority over those of its neighbours.
+
+Calibration compares the poles of one intersection, so it cannot find an error that they share. A
+token is foreign if it lies around another intersection than its pole's. It is first offered, with
+the variance of such an error, to the slots that the other intersection's poles report. The
+offsets of these matches show whether the two surveys agree. If they do not, the pole's tokens on
+that bearing are suspect, and keep their match and the variance. Any other token is then associated
+as usual, so a neighbour still supplies what the own poles do not see.
+journal/foreign-tokens.md has the measurements.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.fusion.first_steps import MAX_INTERVAL_FRAMES
+from polefuse.fusion.innovations import predict_position
+from polefuse.fusion.interface import NO_SLOT
+from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.poles import (
+    BEARING_BIN_COUNT,
+    OFFSET_BIN_COUNT,
+    PRIORITY_RADIUS_M,
+    find_bearing_bin,
+)
+from polefuse.fusion.slots import LIKELY_LOG_ODDS, NO_LINK, Record, count_frames
+from polefuse.fusion.workspace import Workspace
+from polefuse.jit import internal_kernel
+
+# Standard deviations of the difference between two intersections' surveys.
+_SURVEY_SIGMA_M: Final = 3.0
+_SURVEY_SIGMA_RAD: Final = 0.02
+_MAX_MEAN_OFFSET_M: Final = 1.5
+_INITIAL_SAMPLE_COUNT: Final = 20.0  # Until then, every frame is sampled.
+_SAMPLE_RETENTION: Final = 0.995  # per sample
+# Of tokens that are not suspect. It is prime, so that it meets the images of a slow detector.
+_SAMPLE_PERIOD_FRAMES: Final = 7
+
+
+@internal_kernel
+def _is_foreign_token(centres_xy_m: NDArray[np.float32], pole: Record, token: Record) -> bool:
+    """Return whether another centre is nearer than the pole's, and within PRIORITY_RADIUS_M."""
+    row = pole.intersection_row
+    own_m2 = (token.x_m - centres_xy_m[0, row]) ** 2 + (token.y_m - centres_xy_m[1, row]) ** 2
+    if own_m2 <= pole.own_radius_m**2:
+        return False
+    limit_m2, is_foreign = min(own_m2, PRIORITY_RADIUS_M**2), False
+    for other in range(centres_xy_m.shape[1]):
+        x_m, y_m = token.x_m - centres_xy_m[0, other], token.y_m - centres_xy_m[1, other]
+        is_foreign |= (x_m * x_m + y_m * y_m < limit_m2) & (other != row)
+    return is_foreign
+
+
+@internal_kernel
+def _has_priority(workspace: Workspace, slot_index: int, token: Record) -> bool:
+    """Return whether a likely slot is reported by its intersection, which is not the token's."""
+    table, poles = workspace.table, workspace.poles
+    slot, is_reported = table.slots[slot_index], False
+    for link_index in range(slot.link_count):
+        pole, link = (
+            poles[slot.link_pole_rows[link_index]],
+            get_link(table.links, slot_index, link_index),
+        )
+        is_recent = count_frames(link.alive_frame, table.counters[0].frame) <= MAX_INTERVAL_FRAMES
+        is_reported |= is_recent and pole.intersection_row == slot.intersection_row
+    is_likely = slot.estimate.existence > 0.5 or slot.mean_log_odds > LIKELY_LOG_ODDS
+    is_foreign = poles[token.pole_row].intersection_row != slot.intersection_row
+    return bool(is_reported and is_likely and is_foreign)
+
+
+@internal_kernel
+def is_pair_allowed(workspace: Workspace, slot_index: int, token: Record) -> bool:
+    """Return whether the slot may take token, in its first offer or after it.
+
+    A slot that has taken one token of a sensor in the first offer takes no second.
+    """
+    if token.survey_variance_m2 > 0:
+        return _has_priority(workspace, slot_index, token)
+    table = workspace.table
+    link_index = find_link(table.slots[slot_index], token.pole_row)
+    if not token.is_suspect or link_index == NO_LINK:
+        return True
+    link = get_link(table.links, slot_index, link_index)
+    return not (
+        link.frame == table.counters[0].frame and link.sensor_mask >> token.sensor_index & 1
+    )
+
+
+@internal_kernel
+def _find_offset_bin(token: Record) -> int:
+    """Return the bin of the token's bearing. The axes lie in the middle of their bins."""
+    width = BEARING_BIN_COUNT // OFFSET_BIN_COUNT
+    index = (find_bearing_bin(token.unit_x, token.unit_y) + width // 2) // width
+    return int(index % OFFSET_BIN_COUNT)
+
+
+@internal_kernel
+def prepare_first_offer(workspace: Workspace, token: Record) -> bool:
+    """Return whether token gets a first offer, and if so, set is_suspect and widen it."""
+    pole = workspace.poles[np.uint64(token.pole_row)]
+    if not _is_foreign_token(workspace.grid.centres_xy_m, pole, token):
+        return False
+    sums = pole.offset_sums[_find_offset_bin(token)]
+    # The mean offset has a standard error of about 1 / sqrt(weight).
+    limit = _MAX_MEAN_OFFSET_M * sums[1] + math.sqrt(sums[1])
+    token.is_suspect = sums[2] ** 2 + sums[3] ** 2 > limit**2
+    is_sampled = workspace.table.counters[0].frame % _SAMPLE_PERIOD_FRAMES == 0
+    if not (token.is_suspect or is_sampled or sums[0] < _INITIAL_SAMPLE_COUNT):
+        return False
+    token.survey_variance_m2 = _SURVEY_SIGMA_M**2 + (_SURVEY_SIGMA_RAD * token.range_m) ** 2
+    token.sensor_xx_m2, token.sensor_yy_m2 = token.xx_m2, token.yy_m2
+    token.xx_m2 += token.survey_variance_m2
+    token.yy_m2 += token.survey_variance_m2
+    return True
+
+
+@internal_kernel
+def _record_offset(workspace: Workspace, token: Record) -> None:
+    x_m, y_m = predict_position(workspace.table.slots[token.slot_index], token)
+    sums = workspace.poles[token.pole_row].offset_sums[_find_offset_bin(token)]
+    weight = 1 / (1 + token.sensor_xx_m2 + token.sensor_yy_m2)
+    for index in range(len(sums)):
+        sums[index] *= _SAMPLE_RETENTION
+    sums[0], sums[1] = sums[0] + 1, sums[1] + weight
+    sums[2] += weight * (token.x_m - x_m)
+    sums[3] += weight * (token.y_m - y_m)
+
+
+@internal_kernel
+def conclude_first_offer(workspace: Workspace, token: Record) -> bool:
+    """Learn from the token's match, which only a suspect one keeps. Return whether to link it."""
+    if token.slot_index != NO_SLOT and not token.is_repeat:
+        _record_offset(workspace, token)
+    if token.slot_index == NO_SLOT or not token.is_suspect:
+        token.xx_m2, token.yy_m2 = token.sensor_xx_m2, token.sensor_yy_m2
+        token.slot_index, token.is_repeat, token.survey_variance_m2 = NO_SLOT, 0, 0.0
+        return False
+    # The added variance is correlated in time, and no part of the sensor's noise.
+    share = 2 * token.survey_variance_m2 / (token.xx_m2 + token.yy_m2)
+    token.position_share += share * (1 - token.position_share)
+    token.noise_scale += share * (1 - token.noise_scale)
+    return not token.is_repeat

@@ -1,0 +1,57 @@
+"""Two intersections whose poles see the same street. The second one's survey may be wrong."""
+
+import cmath
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.world.sector_world import SectorWorld
+from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser
+
+
+def build_street(seed):
+    """Return a scene with a column of cars in each direction, and a queue of three."""
+    random = np.random.default_rng(seed)
+    speeds_m_s, spacings_m = random.uniform(6, 15, 2), random.uniform(30, 70, 2)
+    queue_m = random.uniform(-30, 15) + 7 * np.arange(3) + 6j
+
+    def list_cars(time_s):
+        cars = [RoadUser("car", position_m) for position_m in queue_m.tolist()]
+        for direction, speed_m_s, spacing_m in zip((1, -1), speeds_m_s, spacings_m, strict=True):
+            for x_m in np.arange(speed_m_s * time_s % spacing_m - 150, 150, spacing_m):
+                cars.append(RoadUser("car", direction * (x_m - 2j), direction * speed_m_s + 0j))
+        return cars
+
+    return list_cars
+
+
+def start_neighbours(
+    scene, spacing_m=170, shift_m=0j, turn_deg=0.0, is_visible=None, noise_m=0.2, **options
+):
+    """The first intersection's poles see those cars within 55 m that is_visible accepts."""
+    site = {"intersections": 2, "block_length_m": spacing_m}
+    world = SectorWorld(parse_scenario({"site": site}), 0)
+    poles_m = (world.layout.pole_xy_m - world.layout.intersection_xy_m[0]) @ [1, 1j]
+
+    def list_near_cars(time_s):
+        cars = [car for car in scene(time_s) if abs(car.position_m) < 55]
+        return [car for car in cars if not is_visible or is_visible(car)]
+
+    def build_distorted_scene(pole_m):
+        turn = cmath.rect(1, math.radians(turn_deg))
+        return lambda time_s: [
+            car._replace(position_m=pole_m + (car.position_m - pole_m) * turn + shift_m)
+            for car in scene(time_s)
+            if abs(car.position_m - pole_m) < 225
+        ]
+
+    scenes = [list_near_cars] * 2 + [build_distorted_scene(pole_m) for pole_m in poles_m[2:]]
+    detectors = [[Detector(item, noise_m=noise_m)] for item in scenes[:6]]
+    detectors[2:4] = [], []
+    cluster = DetectorCluster(detectors, world=world, **options)
+    first, second = cluster.settings.sector.intersections
+    cluster.change_sector(intersections=(first, replace(second, range_m=200.0)))
+    cluster.run_frames(60)
+    return cluster
