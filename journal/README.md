@@ -514,3 +514,123 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [brief-stall-swaps-object-ids](bug-brief-stall-swaps-object-ids.md),
 [full-disk-test-measures-from-the-remedy](bug-full-disk-test-measures-from-the-remedy.md),
 [mqtt-online-before-unavailable](bug-mqtt-online-before-unavailable.md)
+
+## Fixes of 0.4.1
+
+- [Filling an archive's holes without a lock](archive-holes.md)
+- [Bounded misses, and who is a witness](bounded-misses.md)
+- [The calibration problems K22 to K29, rerun](calibration-rows.md)
+- [What the observed area rests on](coverage-basis.md)
+- [Two processes with one node's identity](duplicate-nodes.md)
+- [How much a neighbouring intersection's tokens count](foreign-tokens.md)
+- [Which ground does an image show?](hidden-ground.md)
+- [Map saves: conflicts, removals and outcomes](map-saves.md)
+- [The testers' reproductions after 0.4.0](reproductions-after-0.4.0.md)
+- [A restore takes its site from the data, and additions after it get fresh IDs](restore-from-data.md)
+- [One wrong sensor of a pole, and the end of a knock](single-sensors-and-repairs.md)
+- [CI in stages](staged-ci.md)
+- [No outcome is served before two members can prove it](two-proofs.md)
+
+**Bugs:**
+[adapter-uses-a-stale-map](bug-adapter-uses-a-stale-map.md),
+[archive-A2-unavailable-map](bug-archive-A2-unavailable-map.md),
+[archive-A4-mixed-minute](bug-archive-A4-mixed-minute.md),
+[archive-A5-failing-minute](bug-archive-A5-failing-minute.md),
+[archive-archiver-clock-behind-is-silent](bug-archive-archiver-clock-behind-is-silent.md),
+[archive-backlog-never-ends-with-hung-node](bug-archive-backlog-never-ends-with-hung-node.md),
+[archive-clock-ahead-deletes-tracks](bug-archive-clock-ahead-deletes-tracks.md),
+[archive-deleted-quarter-reads-as-zero](bug-archive-deleted-quarter-reads-as-zero.md),
+[archive-full-store-restart-frees-nothing](bug-archive-full-store-restart-frees-nothing.md),
+[archive-late-mount-leaves-hole](bug-archive-late-mount-leaves-hole.md),
+[archive-missing-intersections-file-hides-intersection](bug-archive-missing-intersections-file-hides-intersection.md),
+[archive-new-survey-crashes-archiver](bug-archive-new-survey-crashes-archiver.md),
+[archive-no-hard-links-loses-quarter](bug-archive-no-hard-links-loses-quarter.md),
+[archive-replaced-servers-new-sector-not-archived](bug-archive-replaced-servers-new-sector-not-archived.md),
+[archive-restart-stalls-with-hung-node](bug-archive-restart-stalls-with-hung-node.md),
+[archive-s3-empty-object-after-failed-upload](bug-archive-s3-empty-object-after-failed-upload.md),
+[archive-s3-query-during-compaction](bug-archive-s3-query-during-compaction.md),
+[archive-sector-paths-unreadable](bug-archive-sector-paths-unreadable.md),
+[batch-prediction-out-of-bounds](bug-batch-prediction-out-of-bounds.md),
+[cached-loss-hides-result](bug-cached-loss-hides-result.md),
+[camera-login-and-certificate](bug-camera-login-and-certificate.md),
+[chown-stops-backups](bug-chown-stops-backups.md),
+[clock-correction-pause](bug-clock-correction-pause.md),
+[clock-hides-frozen-picture](bug-clock-hides-frozen-picture.md),
+[clutter-marks-blind-spot-observed](bug-clutter-marks-blind-spot-observed.md),
+[cluttered-positions](bug-cluttered-positions.md),
+[conflict-rate-mixes-periods](bug-conflict-rate-mixes-periods.md),
+[counts-and-ranks](bug-counts-and-ranks.md),
+[deletion-stops-votes](bug-deletion-stops-votes.md),
+[dense-range-blinds-site](bug-dense-range-blinds-site.md),
+[detector-timers-restart](bug-detector-timers-restart.md),
+[distant-blind-lane-observed](bug-distant-blind-lane-observed.md),
+[driver-becomes-pedestrian](bug-driver-becomes-pedestrian.md),
+[editor-misreports-saves](bug-editor-misreports-saves.md),
+[empty-shard-silent-pole](bug-empty-shard-silent-pole.md),
+[excluded-pole-sole-view](bug-excluded-pole-sole-view.md),
+[fitted-bundle-lost-precision](bug-fitted-bundle-lost-precision.md),
+[future-quarter-not-superseded](bug-future-quarter-not-superseded.md),
+[gtfs-feeds](bug-gtfs-feeds.md),
+[hidden-ground-observed](bug-hidden-ground-observed.md),
+[image-held-until-next](bug-image-held-until-next.md),
+[import-skips-forgotten-sector](bug-import-skips-forgotten-sector.md),
+[knock-keeps-surveyed-field](bug-knock-keeps-surveyed-field.md),
+[last-result-lost](bug-last-result-lost.md),
+[locked-hole-stops-archiver](bug-locked-hole-stops-archiver.md),
+[long-detection-list](bug-long-detection-list.md),
+[long-vehicle-at-approach-end](bug-long-vehicle-at-approach-end.md),
+[long-wait-not-counted](bug-long-wait-not-counted.md),
+[lower-path-mtu](bug-lower-path-mtu.md),
+[malformed-tensors](bug-malformed-tensors.md),
+[map-set-erases-later-save](bug-map-set-erases-later-save.md),
+[map-set-misses-two-saves](bug-map-set-misses-two-saves.md),
+[map-set-removes-silently](bug-map-set-removes-silently.md),
+[missing-group-silences-controller](bug-missing-group-silences-controller.md),
+[model-that-reports-nobody](bug-model-that-reports-nobody.md),
+[nested-map-blocks-map-api](bug-nested-map-blocks-map-api.md),
+[node-restart-forgets-declared-field](bug-node-restart-forgets-declared-field.md),
+[omit-unknown-hides-lost-frames](bug-omit-unknown-hides-lost-frames.md),
+[one-turned-sensor-stays-verified](bug-one-turned-sensor-stays-verified.md),
+[outage-abstains-lost](bug-outage-abstains-lost.md),
+[outdated-routes-filter-results](bug-outdated-routes-filter-results.md),
+[pages-misstate-their-content](bug-pages-misstate-their-content.md),
+[pole-clock-corrected-twice](bug-pole-clock-corrected-twice.md),
+[pole-declarations-overload-worker](bug-pole-declarations-overload-worker.md),
+[priority-and-signal-log](bug-priority-and-signal-log.md),
+[range-corrupts-neighbour](bug-range-corrupts-neighbour.md),
+[read-during-import-counts-as-corrupt](bug-read-during-import-counts-as-corrupt.md),
+[read-from-one-disk](bug-read-from-one-disk.md),
+[refill-deletes-another-sector](bug-refill-deletes-another-sector.md),
+[refused-copy-reported-as-fork](bug-refused-copy-reported-as-fork.md),
+[removed-pole-observes-with-node-down](bug-removed-pole-observes-with-node-down.md),
+[removed-sensor-stays-observed](bug-removed-sensor-stays-observed.md),
+[repaired-pole-keeps-knock](bug-repaired-pole-keeps-knock.md),
+[restore-fails-on-shard](bug-restore-fails-on-shard.md),
+[restore-fails-on-unknown-member](bug-restore-fails-on-unknown-member.md),
+[restore-forgets-sector-directory](bug-restore-forgets-sector-directory.md),
+[restore-merges-two-intersections](bug-restore-merges-two-intersections.md),
+[restore-shortens-retention](bug-restore-shortens-retention.md),
+[revoked-token-after-a-peer-connects](bug-revoked-token-after-a-peer-connects.md),
+[second-site-reuses-ids](bug-second-site-reuses-ids.md),
+[secondary-addresses](bug-secondary-addresses.md),
+[shard-hides-cut-sector](bug-shard-hides-cut-sector.md),
+[signal-log-misleads-atspm](bug-signal-log-misleads-atspm.md),
+[site-commands-discard-silently](bug-site-commands-discard-silently.md),
+[slow-detector-passes-calibrate](bug-slow-detector-passes-calibrate.md),
+[sole-witness-erased](bug-sole-witness-erased.md),
+[stale-status-after-a-change](bug-stale-status-after-a-change.md),
+[stretched-or-rotated-video](bug-stretched-or-rotated-video.md),
+[studies-outlive-a-revocation](bug-studies-outlive-a-revocation.md),
+[survey-displaces-camera](bug-survey-displaces-camera.md),
+[token-expiry-by-a-wrong-clock](bug-token-expiry-by-a-wrong-clock.md),
+[token-in-logs](bug-token-in-logs.md),
+[trailers-exclude-healthy-pole](bug-trailers-exclude-healthy-pole.md),
+[turned-sensor-hides-road-users](bug-turned-sensor-hides-road-users.md),
+[two-processes-of-one-node](bug-two-processes-of-one-node.md),
+[vehicle-deleted-beside-van](bug-vehicle-deleted-beside-van.md),
+[vehicles-face-backwards](bug-vehicles-face-backwards.md),
+[weak-detection-late-after-start](bug-weak-detection-late-after-start.md),
+[weak-radar-ghosts-published](bug-weak-radar-ghosts-published.md),
+[wgs-84-names-refused](bug-wgs-84-names-refused.md),
+[without-after-replacement-fails](bug-without-after-replacement-fails.md),
+[worker-memory-grows](bug-worker-memory-grows.md)
