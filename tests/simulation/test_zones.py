@@ -120,3 +120,14 @@ def test_pause_of_a_distant_primary_after_a_receiver_was_excluded_is_on_time():
             DISTANT_SITE | {"duration_s": 4, "events": [cut, build_pause(0, at_s)]}
         )
         assert report.deadline_miss_count == 0
+
+
+@pytest.mark.parametrize("at_s", [8, 8.05])
+def test_handover_from_a_distant_primary_to_one_that_cannot_receive_is_on_time(at_s):
+    fault = {"kind": "partition_node", "node": 0, "from": "peers", "one_way": "inbound"}
+    document = {
+        "duration_s": 10,
+        "cluster": {"zones": 3, "zone_round_trip_ms": [4, 60, 60]},
+        "events": [fault | {"at_s": at_s, "duration_s": 1.2}],
+    }
+    assert compute_report(DISTANT_SITE | document).deadline_miss_count == 0

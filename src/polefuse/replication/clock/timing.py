@@ -131,7 +131,10 @@ class FrameTiming:
 
     def compute_latest_close_offset_ns(self, owner_node: int, standby_node: int) -> int:
         """Return the last close from which a takeover reaches the subscribers on time."""
-        vote_ns = self._count_vote_trips(owner_node, standby_node) * self._peer_round_trip_ns // 2
+        third_ns = self._peer_round_trip_ns  # between the standby and the third member
+        if self._membership.node not in (owner_node, standby_node):  # It hands its frames over.
+            third_ns = self.round_trips_ns.get(standby_node, 0)
+        vote_ns = self._count_vote_trips(owner_node, standby_node) * third_ns // 2
         # Without a third member, only the relay and the owner's own commit must fit.
         trip_ns = self._get_round_trip_ns(owner_node, standby_node) // 2
         commit_ns = (1 + self._count_proof_trips(owner_node)) * trip_ns
