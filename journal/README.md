@@ -560,6 +560,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [cluttered-positions](bug-cluttered-positions.md),
 [conflict-rate-mixes-periods](bug-conflict-rate-mixes-periods.md),
 [counts-and-ranks](bug-counts-and-ranks.md),
+[deaf-primary-is-late](bug-deaf-primary-is-late.md),
 [deletion-stops-votes](bug-deletion-stops-votes.md),
 [dense-range-blinds-site](bug-dense-range-blinds-site.md),
 [detector-timers-restart](bug-detector-timers-restart.md),
