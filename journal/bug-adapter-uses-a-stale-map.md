@@ -19,8 +19,9 @@ that cannot reach the controller silences nobody. The two times differ so that a
 
 **Reruns.** Since 0.4.0 an unvisited zone calls, so two of these reproductions never see "follows results", and those of pulses and of the large feed count that call. Copies with `no_activity_s = 300` hold.
 
-**One unexplained failure.** `test_no_failover_duplicates_interrupts_or_leaves_a_request` once saw a request of 4.7 s instead of 6.5, on four cores that also ran two other clusters and two test workers.
+**Two failures of a test.** `test_no_failover_duplicates_interrupts_or_leaves_a_request` once saw a request of 4.7 s instead of 6.5, on four cores that also ran two other clusters and two test workers.
 It then passed three times side by side. We suspected the handover, but `test_primary_that_yields_until_it_has_results_continues_the_request` passes at every delay. A second without results, which ends a request by design, is the likelier cause.
+It later failed in CI with 6.1 s. A standby waits up to 2.4 s for its turn, and [a change of the scores](bug-cluttered-positions.md) had cut the normal request from 9.2 to 8.6 s. That is undone, but does not explain 4.7 s.
 
 **In an outage.** A second tester found that a primary with an old saved map still displaced the standby while neither reached a node. A primary that has never had an outcome now yields to a standby that has
 (`test_only_a_primary_without_any_outcome_yields_in_an_outage`).

@@ -10,6 +10,7 @@
 
 **Fix.** Alarms still follow the geometry. The published score is the pair network's again, and at least 0.5 for an alarm whose geometry has that. A slot's doubt, from conflicting labels, other sensors' misses
 and few tokens, lowers it, and the part of an object's score above 0.5. No object changes sides at 0.5.
+At first some did at 0.7, which counts and priority need: a bus's request came 0.6 s later, and failed a CI run. The doubt now ranks on each side of 0.7. The tables are from before that change, and only the test's row was measured again: still 73.3.
 
 | Hazard score, on 25 intersections | Hazard AP |
 |---|--:|
@@ -34,4 +35,4 @@ The tester's own recording, with 74.9 and 68.9, was not kept. What remains is in
 
 **Cost.** A block of pairs with a published hazard is described twice. A new object's score rises over its first tokens.
 
-**Test.** `test_cluttered_positions_score_as_in_release_3`, no longer an expected failure.
+**Test.** `test_cluttered_positions_score_as_in_release_3`, no longer an expected failure, and `test_ranking_does_not_delay_the_confident_score_of_a_new_bus`.

@@ -44,6 +44,8 @@ CAR, TRUCK, BUS, CYCLIST, PEDESTRIAN = range(CLASS_COUNT)
 
 # Accuracy counts the objects within this distance of an intersection's centre.
 SCORED_RADIUS_M: Final = 40.0
+# An object with this score is counted, and by default may request priority.
+CONFIDENT_OBJECT_SCORE: Final = 0.7
 
 MODALITY_NAMES: Final = ("camera", "radar", "microphone")
 CAMERA, RADAR, MICROPHONE = range(len(MODALITY_NAMES))

@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from polefuse.config.files import decode_toml, read_file
 from polefuse.config.site import DEFAULT_RANGE_M, Host, Id, Name, Port, Record
+from polefuse.constants import CONFIDENT_OBJECT_SCORE
 from polefuse.errors import InputError
 from polefuse.maps.properties import DetectorKind
 
@@ -52,7 +53,7 @@ class PrioritySettings(Record, frozen=True):
     version: Literal[1, 2] = 2
     class_type: Annotated[int, Meta(ge=1, le=10)] = 3
     class_level: Annotated[int, Meta(ge=1, le=10)] = 1
-    min_score: Score = 0.7
+    min_score: Score = CONFIDENT_OBJECT_SCORE
     max_arrival_s: Annotated[float, Meta(gt=0, le=255)] = 30.0
     max_standing_s: Annotated[float, Meta(ge=0, le=600)] = 30.0
     min_lateness_s: Annotated[float, Meta(ge=-3600, le=3600)] = 60.0

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 import numpy as np
 import shapely
 
+from polefuse.constants import CONFIDENT_OBJECT_SCORE
 from polefuse.maps.geometry import Approach, DetectorZone
 from polefuse.results.coverage import Rectangle
 from polefuse.results.schema import DetectedObject
@@ -22,7 +23,7 @@ _MIN_PULSE_S: Final = 0.07
 # An object that returns to a zone within this time causes no second pulse.
 _PULSE_MEMORY_S: Final = 10.0
 # A pulse counts a road user, so it needs more certainty than a call that only must not miss one.
-_MIN_PULSE_SCORE: Final = 0.7
+_MIN_PULSE_SCORE: Final = CONFIDENT_OBJECT_SCORE
 _MAX_PENDING_PULSE_COUNT: Final = 5
 # A pulse waits at most this long for the controller to accept the end of the previous one.
 _MAX_PAUSE_S: Final = 2.0

@@ -6,7 +6,13 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import CLASS_COUNT, CYCLIST, PEDESTRIAN, SCORED_RADIUS_M
+from polefuse.constants import (
+    CLASS_COUNT,
+    CONFIDENT_OBJECT_SCORE,
+    CYCLIST,
+    PEDESTRIAN,
+    SCORED_RADIUS_M,
+)
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import (
@@ -77,16 +83,17 @@ def select_objects(
 def _discount_score(slot: Record, distance_m: float) -> float:
     """Return the score, whose part above 0.5 is multiplied by P(error < distance_m).
 
-    That and the slot's doubt rank objects, and change no decision at the threshold of 0.5. The
-    error has Student's t distribution with 2 degrees of freedom.
+    That ranks objects by their precision, and changes no decision at the threshold of 0.5. The
+    error has Student's t distribution with 2 degrees of freedom. The slot's doubt ranks them on
+    each side of CONFIDENT_OBJECT_SCORE, so it delays no count and no priority request.
     """
     estimate = slot.estimate
     if distance_m == 0 or estimate.score <= 0.5:
         return float(estimate.score)
     variance_m2 = estimate.along_sigma_m**2 + estimate.across_sigma_m**2
-    return float(
-        0.5 + (estimate.score - 0.5) * (1 - slot.doubt) / (1 + variance_m2 / distance_m**2)
-    )
+    excess = (estimate.score - 0.5) / (1 + variance_m2 / distance_m**2)
+    floor = CONFIDENT_OBJECT_SCORE if 0.5 + excess >= CONFIDENT_OBJECT_SCORE else 0.5
+    return float(floor + 2 * (1 - floor) * excess * (1 - slot.doubt))
 
 
 @internal_kernel
