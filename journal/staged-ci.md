@@ -21,6 +21,9 @@ there is safe by default. Nine other modules carry the mark themselves.
 
 The cluster stage stays on a disk, for direct I/O and real syncs. A skip fails CI, since a missing program had passed silently.
 
+A late change of the objects' scores failed two more runs, [once through a threshold of the adapters](bug-cluttered-positions.md) and once through a unit test of the score.
+Run `tests/fusion` whole, and search for a score's thresholds, before changing it.
+
 ## Restored checks
 
 | Check | Now |

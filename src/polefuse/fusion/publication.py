@@ -80,18 +80,20 @@ def select_objects(
 
 
 @internal_kernel
-def _discount_score(slot: Record, distance_m: float) -> float:
+def _discount_score(slot: Record, parameters: Record) -> float:
     """Return the score, whose part above 0.5 is multiplied by P(error < distance_m).
 
     That ranks objects by their precision, and changes no decision at the threshold of 0.5. The
     error has Student's t distribution with 2 degrees of freedom. The slot's doubt ranks them on
     each side of CONFIDENT_OBJECT_SCORE, so it delays no count and no priority request.
     """
-    estimate = slot.estimate
+    estimate, distance_m = slot.estimate, parameters.published_score_distance_m
     if distance_m == 0 or estimate.score <= 0.5:
         return float(estimate.score)
     variance_m2 = estimate.along_sigma_m**2 + estimate.across_sigma_m**2
     excess = (estimate.score - 0.5) / (1 + variance_m2 / distance_m**2)
+    if not parameters.reads_detections:  # only their slots have a doubt
+        return float(0.5 + excess)
     floor = CONFIDENT_OBJECT_SCORE if 0.5 + excess >= CONFIDENT_OBJECT_SCORE else 0.5
     return float(floor + 2 * (1 - floor) * excess * (1 - slot.doubt))
 
@@ -129,7 +131,7 @@ def _fill_objects(
             slot = slots[np.uint64(slot_indices[row])]
             estimate = slot.estimate
             objects.object_ids[row] = slot.object_id
-            objects.scores[row] = _discount_score(slot, parameters.published_score_distance_m)
+            objects.scores[row] = _discount_score(slot, parameters)
             objects.class_indices[row] = estimate.class_index
             objects.alternative_class_indices[row] = _find_alternative_class(
                 slot, parameters.reads_detections != 0
