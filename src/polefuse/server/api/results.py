@@ -155,16 +155,22 @@ class ResultEndpoints:
         self.update_streams()
 
     def update_streams(self) -> None:
-        """Let the live streams of whole sectors follow routes and each driver's live_epoch."""
+        """Let the live streams of whole sectors follow routes and each driver's live_epoch.
+
+        It scans the routes of the whole site, so it must not be called for every frame.
+        """
         for route, selection in self._selections.values():
             selection[:] = self._list_intersections(route, self._get_live_epoch(route))
         for subscriber, route in self._whole_streams.items():
-            if (joined_selection := self._find_live_selection(route)) is None:
-                continue
-            if subscriber.binary_type == OUTCOME_STREAM_TYPE:
-                subscriber.transport.abort()  # Stored outcomes would include the joined sector.
-            else:
-                subscriber.intersections = joined_selection
+            self._exclude_joined_sectors(subscriber, route)
+
+    def _exclude_joined_sectors(self, subscriber: LiveSubscriber, route: SectorRoute) -> None:
+        if (selection := self._find_live_selection(route)) is None:
+            return
+        if subscriber.binary_type == OUTCOME_STREAM_TYPE:
+            subscriber.transport.abort()  # Stored outcomes would include the joined sector.
+        else:
+            subscriber.intersections = selection
 
     def _get_live_epoch(self, route: SectorRoute) -> Epoch | None:
         driver = self._drivers.get(route.shard_id)
@@ -344,7 +350,7 @@ class ResultEndpoints:
                 await _start_response(request, response)
             for outcome in answer.outcomes:
                 await self.throttle.acquire_slice()
-                if route and (frame_epoch := driver.get_epoch(frame)) is not epoch:
+                if route and (frame_epoch := driver.get_epoch(frame)) != epoch:
                     epoch, selection = frame_epoch, self._find_selection(route, frame_epoch)
                 if intersection is None:
                     await response.write(_format_frame(frame, outcome, selection, bool(is_binary)))
@@ -427,7 +433,8 @@ class ResultEndpoints:
         subscriber = LiveSubscriber(transport, ids, is_chunked, media_type)
         driver.feed.add_subscriber(subscriber, current_ids, self.throttle.acquire_slice)
         if ids is None:
-            self._whole_streams[subscriber] = self._find_sector_route(request)
+            route = self._whole_streams[subscriber] = self._find_sector_route(request)
+            self._exclude_joined_sectors(subscriber, route)  # One may have joined during prepare.
         try:
             # The feed writes to the transport; aiohttp cancels this handler when that closes.
             await asyncio.Event().wait()

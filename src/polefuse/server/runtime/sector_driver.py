@@ -377,7 +377,7 @@ class SectorDriver:
             self._disk.submit_requests(local_requests)
 
     def _publish_decision(self, decision: Decision, has_more: bool) -> None:
-        if (epoch := self.get_epoch(decision.frame)) is not self.live_epoch:
+        if (epoch := self.get_epoch(decision.frame)) != self.live_epoch:
             self.live_epoch = epoch
             self.handle_live_epoch()
         self.feed.publish_outcome(decision.frame, decision.outcome, has_more)
