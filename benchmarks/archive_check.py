@@ -64,7 +64,7 @@ def check_shard(catalog, frames, ids, units):
     samples = {(random.choice(ids), random.choice(frames)): [] for _ in range(SAMPLE_COUNT)}
     first_frame = frames.start - frames.start % MINUTE_FRAMES
     for start in range(first_frame, frames.stop, MINUTE_FRAMES):
-        unit = Unit(start, MINUTE_FRAMES, catalog.intersections[ids[0]].shard)
+        unit = Unit(start, MINUTE_FRAMES, catalog.intersections[ids[0]].shards[-1])
         if not catalog.store.has_file(unit.get_path("tracks")):
             continue
         table = catalog.read_units(

@@ -9,5 +9,12 @@ and replaced the rows of the ID's earlier intersections: 13 passages became 9.
 
 **Test.** `test_refill_keeps_the_rows_of_other_intersections`.
 
-**Still open.** A query reads only the shard of an intersection's newest description, so its earlier minutes read as unobserved (`counts_in_another_shard`). Reading both shards would count the imported frames twice,
-so each frame must be taken from one of them. We made no attempt at that.
+## Queries lost the earlier shard
+
+A query read only the shard of an intersection's newest description, so its earlier minutes read as unobserved. Reading both would count the imported frames twice.
+The catalog now keeps all shards of an intersection, and takes each frame from the earliest that has a result for it. That one saw the frames before the import's edge.
+A quarter hour or a day with such duplicates is summed again from its passages and episodes. An archive without moved intersections reads the same files as before.
+
+Moving the rows in the archiver was rejected: it rewrites the only copy of years of files. The files still have the imported frames in both shards, which SQL must allow for.
+
+**Tests.** `test_intersection_keeps_its_counts_in_another_shard`, and `test_frames_in_two_shards_count_once`, which compares every query with an archive of one shard.

@@ -132,9 +132,9 @@ def sample_row_stream():
     return sorted(split_outcome(sample_outcome(), 7).extract_contents().items())
 
 
-# Pole protocols 4 and 5 kept the plaintext of uploads. A later one requires a new peer protocol.
+# Pole protocols 4 to 6 kept the plaintext of uploads. A later one requires a new peer protocol.
 RELAYED_POLE_VERSION = (
-    LEGACY_POLE_PROTOCOL_VERSION if POLE_PROTOCOL_VERSION <= 5 else POLE_PROTOCOL_VERSION
+    LEGACY_POLE_PROTOCOL_VERSION if POLE_PROTOCOL_VERSION <= 6 else POLE_PROTOCOL_VERSION
 )
 FORMATS = {
     f"pole protocol {POLE_PROTOCOL_VERSION}": sample_pole_protocol,

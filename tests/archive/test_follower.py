@@ -5,11 +5,12 @@ import contextlib
 import itertools
 import shutil
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
-from polefuse.archive import writer
+from polefuse.archive import shard_follower, writer
 from polefuse.archive.follower import SiteFollower
 from polefuse.archive.layout import DAY_FRAMES, create_archive
 from polefuse.archive.store import Store, StoreError
@@ -241,8 +242,10 @@ def test_volume_that_is_mounted_late_gets_the_minutes_in_between(site, tmp_path,
 
 
 def test_site_whose_clocks_were_ahead_deletes_nothing_and_is_archived_after_a_restore(
-    site, tmp_path, outcomes, expected_files
+    site, tmp_path, outcomes, expected_files, monkeypatch
 ):
+    clock = SimpleNamespace(time=lambda: SITE_FRAME / 10, monotonic=time.monotonic)
+    monkeypatch.setattr(shard_follower, "time", clock)
     directory, future = tmp_path / "a", range(MIDNIGHT + 27_000, MIDNIGHT + 27_600)
     options = {"track_retention_days": 3000 / DAY_FRAMES}
     site.outcomes |= dict(zip(future, (packed for _, packed in outcomes), strict=False))
@@ -257,6 +260,12 @@ def test_site_whose_clocks_were_ahead_deletes_nothing_and_is_archived_after_a_re
     assert count_frames(directory, "result") == len(PERIOD)
     assert list_answers(directory)[:2] == list_answers(tmp_path / "expected")[:2]
     assert [path.name for path in directory.glob("superseded/*/tracks/*/*/*")] == ["0045.parquet"]
+
+
+def test_site_with_clocks_behind_takes_no_counts_out_of_the_archive(site, tmp_path, expected_files):
+    site.get_site_frame = lambda: MIDNIGHT - 1
+    follow_site(site, tmp_path / "expected", period=range(PERIOD.start, MIDNIGHT))
+    assert read_files(tmp_path / "expected") == expected_files
 
 
 def test_full_store_frees_old_tracks_before_it_writes(site, tmp_path):

@@ -283,3 +283,15 @@ def test_survey_corrects_an_object_that_averaged_two_poles():
     assert counts["road_users"]
     assert not counts["missed"]
     assert not counts["false"]
+
+
+@pytest.mark.parametrize("changes", [{"phase_ms": 40}, {"phase_ms": 90, "hello_period": 15}])
+def test_pole_with_a_stale_key_file_takes_its_schedule_from_the_replicas(changes):
+    cluster = start_cluster(phase_ms=0)
+    stale_file = replace(cluster.build_pole_file(0), **changes)
+    cluster.build_pole_file = lambda pole: stale_file
+    cluster.boot_pole(0)
+    cluster.run_frames(70)
+    assert 0 in list_fused_poles(cluster.run_frames(30))
+    expected_ns = cluster.settings.layout.get_capture_ns(cluster.frame)
+    assert cluster.agents[0].get_capture_ns(cluster.frame) == expected_ns

@@ -17,6 +17,8 @@ from polefuse.config.pole_edits import (
 )
 from polefuse.config.site import merge_sectors
 from polefuse.errors import InputError
+from polefuse.maps.index import read_map_index, update_map_index
+from tests.support.maps import build_feature, build_rectangle, format_collection
 from tests.support.process_cluster import find_free_port
 from tests.support.server import lost_changes
 from tests.support.server.histories import NAMES, restart_nodes
@@ -87,6 +89,23 @@ def test_forgotten_sector_on_an_unknown_node_is_placed_on_known_nodes():
     assert merged.removed_node_ids == merged.destroyed_node_ids == (7,)
 
 
+@pytest.mark.parametrize(
+    ("revision", "expected_hashes"), [(2, {1: "b" * 32}), (9, {0: "a" * 32, 1: "b" * 32})]
+)
+def test_maps_come_from_the_later_revision_or_the_only_one(tmp_path, revision, expected_hashes):
+    """The later site has removed the map of sector 0. The node then starts with the old file."""
+    (tmp_path / "maps").mkdir()
+    old = replace(OLD, revision=revision, map_hashes=((0, "a" * 32),))
+    for site in (replace(LATER, map_hashes=((1, "b" * 32),)), old):
+        update_map_index(tmp_path, site)
+    index = read_map_index(tmp_path)
+    epochs = [
+        replace(item, map_hash=index.map_hashes.get(item.sector.id), map_revision=index.revision)
+        for item in build_epochs(LATER)
+    ]
+    assert dict(merge_epochs(old, epochs).map_hashes) == expected_hashes
+
+
 def test_forgotten_sector_with_reused_ids_is_refused():
     epochs = build_epochs(replace(LATER, sectors=(replace(LATER.sectors[0], id=1),)))
     with pytest.raises(InputError, match=r"sectors \[1\] out of the data directories"):
@@ -122,6 +141,12 @@ def test_restore_takes_retention_sectors_and_members_from_the_data(cluster, monk
     cluster.directory.save_site(replace(cluster.site, retention_days=4000.0))
     cluster.run_command("site", "apply")
     added_id = add_intersection(cluster, "Elm", 0.01, sector_name="North")
+    crosswalk = build_feature(
+        "crosswalk", build_rectangle(-8, 10, 8, 13), cluster.site.get_intersection("Elm")
+    )
+    (map_path := cluster.path / "map.geojson").write_text(format_collection([crosswalk]))
+    cluster.run_command("map", "set", map_path)
+    expected_hashes = cluster.site.map_hashes
     expected_intersections = list(cluster.site.iterate_intersections())
     add_node(cluster)
     cluster.wait_until_ready()
@@ -138,6 +163,8 @@ def test_restore_takes_retention_sectors_and_members_from_the_data(cluster, monk
     assert "retention_days = 4000" in message and "sector North" in message
     assert (cluster.site.retention_days, cluster.site.removed_node_ids) == (4000, (3,))
     assert list(cluster.site.iterate_intersections()) == expected_intersections
+    assert cluster.site.map_hashes == expected_hashes
+    assert b"crosswalk" in cluster.fetch(cluster.get_urls(1)[0], "/v1/map")[1]
     assert cluster.receive_results(cluster.get_urls(1)[0], added_id, 5)
     assert_results_reread(cluster, cluster.site.get_node("n2").get_api_url(), added_id, results)
 

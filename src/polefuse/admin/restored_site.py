@@ -22,7 +22,7 @@ def select_newest_epochs(epochs: Iterable[SectorEpoch]) -> dict[int, SectorEpoch
 
 
 def merge_epochs(site: Site, epochs: Collection[SectorEpoch]) -> Site:
-    """Return site with the sectors, later settings, IDs and retention period of epochs."""
+    """Return site with the sectors, later settings and maps, IDs and retention period of epochs."""
     if not epochs:
         return site
     newest, sectors = select_newest_epochs(epochs), []
@@ -38,7 +38,7 @@ def merge_epochs(site: Site, epochs: Collection[SectorEpoch]) -> Site:
             )
         sectors.append(sector)
     sectors += (_place_sector(site, _extract_sector(site, newest[key])) for key in sorted(newest))
-    merged = replace(site, sectors=tuple(sectors))
+    merged = replace(site, sectors=tuple(sectors), map_hashes=_merge_maps(site, epochs))
     merged = reserve_ids(merged, [*site.sectors, *(epoch.sector for epoch in epochs)])
     known_ids = {*(node.id for node in site.nodes), *site.removed_node_ids}
     unknown_ids = sorted({node for epoch in epochs for node in epoch.node_ids} - known_ids)
@@ -65,6 +65,17 @@ def merge_epochs(site: Site, epochs: Collection[SectorEpoch]) -> Site:
     return merged
 
 
+def _merge_maps(site: Site, epochs: Collection[SectorEpoch]) -> tuple[tuple[int, str], ...]:
+    """Return site.map_hashes with the maps of later revisions, and of the sectors that it lacks."""
+    hashes: dict[int, str | None] = dict(site.map_hashes)
+    known_ids = {sector.id for sector in site.sectors}
+    for epoch in sorted(epochs, key=lambda item: item.map_revision):
+        is_new = epoch.sector.id not in known_ids
+        if epoch.map_revision > site.revision or (is_new and epoch.map_hash):
+            hashes[epoch.sector.id] = epoch.map_hash
+    return tuple(sorted((key, value) for key, value in hashes.items() if value))
+
+
 def describe_merge(site: Site, merged: Site) -> Iterator[str]:
     """Yield one line for each difference between site and its result of merge_epochs."""
     if merged.retention_days != site.retention_days:
@@ -73,11 +84,14 @@ def describe_merge(site: Site, merged: Site) -> Iterator[str]:
             f"file's {site.retention_days:g}"
         )
     previous = {sector.id: sector for sector in site.sectors}
+    remapped_ids = {key for key, _ in {*site.map_hashes} ^ {*merged.map_hashes}}
     for sector in merged.sectors:
         if sector.id not in previous:
             yield f"The data has sector {sector.name}, which is added to the site file"
         elif sector != previous[sector.id]:
             yield f"The data has later settings of sector {sector.name} than the site file"
+        if sector.id in remapped_ids:
+            yield f"The data has a later map of sector {sector.name} than the site file"
     if node_ids := sorted({*merged.removed_node_ids} - {*site.removed_node_ids}):
         yield (
             f"The data names nodes {node_ids}, which the site file lacks. They count as destroyed; "

@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from polefuse.archive.duplicates import read_without_duplicates
 from polefuse.archive.layout import (
     DAY_FRAMES,
     QUARTER_FRAMES,
@@ -29,7 +30,7 @@ from polefuse.archive.layout import (
 )
 from polefuse.archive.periods import convert_frame
 from polefuse.archive.store import MissingFileError, Store
-from polefuse.archive.units import build_schema, get_array, read_unit_table
+from polefuse.archive.units import build_schema, clip_coverage, get_array, read_unit_table
 from polefuse.errors import InputError
 from polefuse.parallel import count_cores
 
@@ -46,7 +47,7 @@ class ArchivedIntersection(NamedTuple):
     """The newest description of an intersection, which may since have been removed."""
 
     id: int
-    shard: int
+    shards: tuple[int, ...]  # earliest first; several only after a restore
     name: str
     latitude: float
     longitude: float
@@ -85,7 +86,14 @@ class Catalog:
         for shard, path in files:
             table = store.read_table(path, names)
             for key, *values in zip(*table.to_pydict().values(), strict=True):
-                self.intersections[key] = ArchivedIntersection(key, shard, *values)
+                earlier = self.intersections[key].shards if key in self.intersections else ()
+                shard_ids = earlier if shard in earlier else (*earlier, shard)
+                self.intersections[key] = ArchivedIntersection(key, shard_ids, *values)
+        # By a shard and an earlier one, the intersections that both have had.
+        self._moved_ids = defaultdict[int, dict[int, list[int]]](lambda: defaultdict(list))
+        for item in self.intersections.values():
+            for earlier_shard, shard in itertools.combinations(item.shards, 2):
+                self._moved_ids[shard][earlier_shard].append(item.id)
         self._get_day_shards = functools.cache(self._list_day_shards)
         self._get_dates = functools.cache(lambda: list_dates(store))
 
@@ -130,11 +138,27 @@ class Catalog:
     ) -> Any:
         """Return columns of table name in units. Those in encoded are dictionary arrays."""
         units = list(units)
-        tables = [read_unit_table(self.store, unit, name, columns, encoded) for unit in units]
+        tables = [self._read_unit(unit, name, columns, encoded) for unit in units]
         table = pa.concat_tables(tables or [build_schema(name, columns, encoded).empty_table()])
         if units and name in ("coverage", "conflicts") and "intersection" in columns:
             self._require_descriptions(units[0].shard, table)
         return table
+
+    def _read_unit(
+        self, unit: Unit, name: str, columns: Sequence[str], encoded: Sequence[str]
+    ) -> Any:
+        frames = range(unit.first_frame, unit.stop_frame)
+        parts = [
+            clip_coverage(read_unit_table(self.store, item, "coverage"), frames).filter(
+                pc.field("intersection").isin(ids) & (pc.field("state") == "result")
+            )
+            for shard, ids in self._moved_ids.get(unit.shard, {}).items()
+            for item in self.list_units(shard, frames)
+        ]
+        if any(map(len, parts)):
+            duplicates = pa.concat_tables(parts)
+            return read_without_duplicates(self.store, unit, name, columns, encoded, duplicates)
+        return read_unit_table(self.store, unit, name, columns, encoded)
 
     def _require_descriptions(self, shard: int, table: Any) -> None:
         """Raise MissingFileError if a query would omit an intersection of table unnoticed."""
@@ -150,10 +174,11 @@ class Catalog:
     def _map_shard(
         self, function: Callable[[list[int], list[Unit]], Value], ids: list[int], period: range
     ) -> Value:
-        shard = self.intersections[ids[0]].shard
+        shards = self.intersections[ids[0]].shards
         for attempt in itertools.count(1):
             try:
-                return function(ids, self.list_units(shard, period))
+                units = (unit for shard in shards for unit in self.list_units(shard, period))
+                return function(ids, sorted(units))
             except MissingFileError:  # An archiver may have merged the minutes meanwhile.
                 if attempt == _ATTEMPT_COUNT:
                     raise
@@ -166,19 +191,18 @@ class Catalog:
         intersections: Collection[int],
         period: range,
     ) -> Iterator[Value]:
-        """Yield function(sorted IDs, units) for each shard of intersections, using all cores."""
+        """Yield function(sorted IDs, units) for the intersections of equal shards, on all cores."""
         groups = defaultdict(list)
         for key in sorted(intersections):
-            groups[self.intersections[key].shard].append(key)
+            groups[self.intersections[key].shards].append(key)
         return map_in_threads(lambda ids: self._map_shard(function, ids, period), groups.values())
 
     def find_extent(self, intersections: Collection[int]) -> range:
         """Return the period from the first archived frame of intersections to the last."""
 
         def find_edges(_: list[int], units: list[Unit]) -> list[int]:
-            table = self.read_units(
-                "coverage", [*units[:2], *units[-1:]], ["start_time", "stop_time"]
-            )
+            ends = [*units[:2], max(units, key=lambda unit: unit.stop_frame)] if units else []
+            table = self.read_units("coverage", ends, ["start_time", "stop_time"])
             if not len(table):
                 return [units[0].first_frame, units[-1].stop_frame] if units else []
             return [get_array(table, "start_time").min(), get_array(table, "stop_time").max()]
@@ -221,7 +245,7 @@ class Catalog:
             )
             is_archived = period.start < extent.stop and period.stop > extent.start
         elif period := range(first_frame, stop_frame):
-            shards = {self.intersections[key].shard for key in intersections}
+            shards = {shard for key in intersections for shard in self.intersections[key].shards}
             units = (self.list_units(shard, period) for shard in shards)
             is_archived = any(self._has_frames(items, period) for items in units)
         else:
@@ -264,6 +288,8 @@ class Catalog:
         table = self.read_units(
             "coverage", units, ["intersection", "start_time", "stop_time", *flag_names]
         )
+        if len({unit.shard for unit in units}) > 1:  # One's gaps overlap the other's results.
+            table = table.filter(pc.or_(*(table[name] for name in flag_names)))
         # The intersections follow each other on one axis, which starts with an empty period.
         indices = find_intersection_indices(table, ids).astype(np.int64)
         starts, stops = (get_array(table, name) for name in ("start_time", "stop_time"))

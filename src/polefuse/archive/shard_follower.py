@@ -99,10 +99,17 @@ class ShardFollower:
         units = await self._call_in_thread(
             lambda: [unit for unit in units if is_unit_after(store, unit, frame)]
         )
-        if units:
+        # If this host's clock has passed them all, the site's may be behind. That moves nothing.
+        wall_frame = int(time.time() / FRAME_PERIOD_S)
+        is_ahead = await self._call_in_thread(
+            lambda: any(is_unit_after(store, unit, wall_frame) for unit in units[-1:])
+        )
+        if is_ahead:
             start_ms, stop_ms = units[0].first_frame * FRAME_MS, units[-1].stop_frame * FRAME_MS
             log_warning("archive_ahead_of_site", shard=shard, start_ms=start_ms, stop_ms=stop_ms)
             await self._call_in_thread(supersede_units, store, units, frame)
+        elif units:
+            log_warning("site_behind_archive", shard=shard, site_ms=frame * FRAME_MS)
 
     async def _resume_shard(self) -> None:
         writer = self.writer

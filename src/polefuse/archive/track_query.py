@@ -31,13 +31,14 @@ def read_clip(catalog: Catalog, intersection: int, frame: int) -> list[dict[str,
         [intersection],
         frames,
     )
-    shard = catalog.intersections[intersection].shard
-    minutes = {Unit(item, 1, shard).get_parent(MINUTE_FRAMES) for item in frames}
+    shards = catalog.intersections[intersection].shards
+    minutes = {Unit(item, 1, key).get_parent(MINUTE_FRAMES) for item in frames for key in shards}
     minutes = {unit for unit in minutes if catalog.store.has_file(unit.get_path("tracks"))}
     table = catalog.read_units("tracks", minutes, SCHEMAS["tracks"].names, ["class"])
     is_near = abs(get_array(table, "frame") - frame) <= _RADIUS_FRAMES
+    starts = {unit.first_frame for unit in minutes}
     objects: dict[int, list[dict[str, Any]]] = {
-        item: [] for item in frames if Unit(item, 1, shard).get_parent(MINUTE_FRAMES) in minutes
+        item: [] for item in frames if item - item % MINUTE_FRAMES in starts
     }
     for row in table.filter(
         is_near & (get_array(table, "intersection") == intersection)

@@ -177,7 +177,8 @@ def list_ranges(mask: FrameMask, unit: Unit) -> list[range]:
     return [range(*pair) for pair in edges.reshape(-1, 2).tolist()]
 
 
-def _clip_coverage(coverage: Any, frames: range) -> Any:
+def clip_coverage(coverage: Any, frames: range) -> Any:
+    """Return the parts of the rows of coverage that lie in frames."""
     starts = get_array(coverage, "start_time").clip(min=frames.start)
     stops = get_array(coverage, "stop_time").clip(max=frames.stop)
     for name, values in (("start_time", starts), ("stop_time", stops)):
@@ -198,7 +199,7 @@ def _merge_rows(
     if name == "coverage":
         is_owned = is_owned | ~_mark_rows(own, unit)
         parts = [
-            _clip_coverage(item, frames)
+            clip_coverage(item, frames)
             for item, mask in ((own, ~is_owned), (table, is_owned))
             for frames in list_ranges(mask, unit)
         ]

@@ -15,6 +15,7 @@ from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
 from polefuse.maps.documents import get_map_path, read_sector_map, save_sector_map
+from polefuse.maps.index import update_map_index
 from polefuse.replication.limits import MAX_UNSAVED_FRAMES
 from polefuse.server.configuration.files import CONFIGURATION_FILE_NAME
 from polefuse.server.configuration.node_assignment import (
@@ -204,7 +205,7 @@ def _copy_maps(
     source: Path, output: Path, assignment: NodeAssignment, timeout_s: float
 ) -> Iterator[str]:
     """Copy the maps in use, and yield a problem for each that the node lacks after timeout_s."""
-    deadline_s = time.monotonic() + timeout_s
+    deadline_s, is_complete = time.monotonic() + timeout_s, True
     for _, map_hash in assignment.site.map_hashes:
         while read_sector_map(output, map_hash) is None:
             if content := read_sector_map(source, map_hash):
@@ -213,7 +214,10 @@ def _copy_maps(
                 time.sleep(_POLL_INTERVAL_S)
             else:
                 yield f"{get_map_path(source, map_hash)} is missing or damaged; restart the node"
+                is_complete = False
                 break
+    if is_complete:
+        update_map_index(output, assignment.site)
 
 
 def _pack_site_bundle(site_bundle: str, bundle_hash: str) -> bytes | None:

@@ -19,7 +19,7 @@ from polefuse.config.revisions import (
     seal_revision,
 )
 from polefuse.config.revocations import Revocations
-from polefuse.config.site import Record, Sector, Site
+from polefuse.config.site import MapHash, Record, Sector, Site
 from polefuse.config.site_validation import validate_new_host, validate_site
 from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
@@ -95,13 +95,15 @@ class RestoreRequest(Record, frozen=True):
     replaced_generations: frozenset[str]
 
 
-class SectorEpoch(Record, frozen=True):
+class SectorEpoch(Record, frozen=True, omit_defaults=True):
     """The newest settings that a sector's replicas have decided, from that site revision."""
 
     revision: int
     sector: Sector
     retention_frames: int
     node_ids: frozenset[int]  # that this epoch or an earlier one names
+    map_hash: MapHash | None = None  # of the sector's map at map_revision, if it had one
+    map_revision: int = 0  # of the site; 0 if the data directory has no index of its maps
 
 
 def derive_node_token(root_key: bytes) -> str:

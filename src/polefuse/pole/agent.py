@@ -277,6 +277,8 @@ class PoleAgent:
         if self._revisions.accept_reply(now[0], reply, sent):
             self.replicas, self._preferred_hashes = reply.replicas, reply.bundle_hashes
             self.pose = reply.pose or self.pose
+            if reply.schedule:
+                self._set_schedule(now, *reply.schedule)
         elif self._revisions.is_in_doubt:
             self._hellos.request_hello()
         self._select_bundle()
@@ -291,6 +293,15 @@ class PoleAgent:
             self._hello_deadline_ns, self._is_acknowledged = now[0], False
         self.accepted_hashes[sent.node], self.reply_monotonic_ns = reply.bundle_hashes, now[0]
         return sent.node
+
+    def _set_schedule(self, now: ClockReading, phase_ms: int, hello_period: int) -> None:
+        """Use the sector's phase_ms and hello_period instead of those of the key file."""
+        phase_ns = phase_ms * MILLISECOND_NS
+        if (phase_ns, hello_period) != (self._phase_ns, self._hellos.period):
+            self._phase_ns, self._hellos.period = phase_ns, hello_period
+            self._ungranted_views.clear()
+            self.views.discard_image()
+            self._hello_deadline_ns = now[0]
 
     def _poll_hello(self, time_ns: int) -> list[tuple[int, bytes]]:
         """Send the hello in the middle of its frame, where a clock error is least harmful."""

@@ -35,21 +35,24 @@ class HelloSchedule:
 
     def __init__(self, pole: int, period: int, boot_frame: int) -> None:
         self.upload_frames: dict[int, int] = {}
-        self._pole, self._period = pole, period
+        self._pole, self.period = pole, period
         self._rotation, self._answered_frame = pole, 0
-        self._has_spare_slots = period == _SHORTEST_PERIOD
         quiet_frame_count = 1 if self._has_spare_slots else _BOOT_QUIET_FRAMES
         self._quiet_frames = range(boot_frame, boot_frame + quiet_frame_count)
         # By the frame of each used slot; None without a hello, or once its reply has arrived.
         self._hellos: dict[int, SentHello | None] = {}
 
+    @property
+    def _has_spare_slots(self) -> bool:
+        return self.period == _SHORTEST_PERIOD
+
     def find_next_slot(self, first_frame: int) -> int:
         """Return the first slot at or after first_frame."""
-        return first_frame + -(first_frame + self._pole) % self._period
+        return first_frame + -(first_frame + self._pole) % self.period
 
     def claim_slot(self, frame: int, is_clock_verified: bool, is_attached: bool) -> bool:
         """Return whether a hello may be sent in frame, and if so record the slot as used."""
-        slot, remainder = divmod(frame + self._pole, self._period)
+        slot, remainder = divmod(frame + self._pole, self.period)
         is_quiet = frame in self._quiet_frames and not is_clock_verified
         if remainder or is_quiet:
             return False

@@ -235,8 +235,9 @@ class Downlink:
         revision, addresses = self._settings.revision, self._settings.addresses
         hashes = self._bundles.list_hashes(self._settings)
         end_frame, pose = self._long_tag_end_frame, self._settings.pole_poses.get(pole)
+        schedule = self._settings.sector.phase_ms, self._settings.sector.hello_period
         reply = HelloReply(
-            hello_frame, arrival_ns, time_ns, hashes, revision, addresses, end_frame, pose
+            hello_frame, arrival_ns, time_ns, hashes, revision, addresses, end_frame, pose, schedule
         )
         key, body = self._sessions.by_pole[pole].key, encode_downlink_body(reply)
         return self._sealer.seal_datagram(key, HELLO_REPLY_TYPE, boot_id, pole, 0, body)

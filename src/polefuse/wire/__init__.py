@@ -8,7 +8,7 @@ listens on its node's `port` plus the sector ID.
 
 Datagram:
 - Hello. Direction: up. Wire bytes: 65. Announces a boot, opens the NAT path, asks for the time.
-- Hello reply. Direction: down. Wire bytes: about 280. Time, bundles, replica addresses, pose.
+- Hello reply. Direction: down. Wire bytes: about 280. Time, bundles, replicas, pose, phase.
 - Fragment. Direction: up. Wire bytes: 46 to 65. Part of a declaration of fields of view, in place
   of a hello.
 - Grant. Direction: down. Wire bytes: about 140 + 3 per named token + 0.5 per tracked token. What

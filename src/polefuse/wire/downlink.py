@@ -59,6 +59,8 @@ class HelloReply(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     replicas: tuple[ReplicaAddress, ...]
     long_tag_end_frame: int = 0  # the uploads of earlier frames need LONG_UPLOAD_TAG_BYTES
     pose: tuple[float, float, float] | None = None  # the pole's latitude, longitude and heading_deg
+    # The sector's phase_ms and hello_period. A key file from before a restore may have others.
+    schedule: tuple[int, int] | None = None
 
 
 encode_downlink_body: Final = msgspec.msgpack.Encoder().encode

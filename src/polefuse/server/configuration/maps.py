@@ -7,9 +7,10 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Final, NoReturn
 
-from polefuse.config.site import Node
+from polefuse.config.site import Node, Site
 from polefuse.logs import log_warning
 from polefuse.maps.documents import compute_map_hash, read_sector_map, save_sector_map
+from polefuse.maps.index import update_map_index
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.runtime.worker_configuration import WorkerConfiguration
 
@@ -38,6 +39,10 @@ class MapFiles:
         save_sector_map(self._data_directory, content)
         with contextlib.suppress(OSError):
             save_sector_map(self._host_directory, content)
+
+    def save_index(self, site: Site) -> None:
+        """Raise OSError unless the data directory records the maps of site, or later ones."""
+        update_map_index(self._data_directory, site)
 
 
 class MapSynchronizer:
@@ -71,9 +76,10 @@ class MapSynchronizer:
     async def copy_forever(self, throttle: BackgroundThrottle) -> NoReturn:
         """Keep every map in the data directory, since a backup copies nothing else."""
         saved_hashes: set[str] = set()
+        indexed_revision = 0
         while True:
-            missing_sectors = []
-            for sector, map_hash in self._get_configuration().site.map_hashes:
+            site, missing_sectors = self._get_configuration().site, []
+            for sector, map_hash in site.map_hashes:
                 if map_hash not in saved_hashes:
                     await throttle.acquire_new_slice()
                     content = await self.load_content(map_hash)
@@ -83,6 +89,10 @@ class MapSynchronizer:
                         missing_sectors.append(sector)
             if missing_sectors:
                 log_warning("map_missing", sectors=missing_sectors[:10])
+            elif site.revision != indexed_revision:
+                with contextlib.suppress(OSError):  # The next iteration repeats it.
+                    await asyncio.to_thread(self.files.save_index, site)
+                    indexed_revision = site.revision
             await asyncio.sleep(_RETRY_INTERVAL_S if missing_sectors else _POLL_INTERVAL_S)
 
     async def _save_content(self, content: bytes) -> bool:

@@ -1,0 +1,20 @@
+# A pole kept the phase of its key file after a restore
+
+**Found by** a tester model, on real processes. A forgotten sector was added again by other commands, and got another `phase_ms`. Its poles captured 40 ms off, and a car was published 0.65 m off without a flag.
+
+**Cause.** The agent took `phase_ms` and `hello_period` from its key file alone, because neither can change in a site that was never restored.
+
+**Fix.** Every hello reply states both, and the agent adopts them. It uploads nothing before its first reply.
+Putting the phase into the key's salt was rejected: the pole would be silent instead of right, and the keys that earlier releases issued would no longer be repeated.
+
+**Cost.** 3 bytes per reply, and pole protocol 6. Nodes still accept 3 to 5, whose agents ignore the values.
+
+**Test.** `test_pole_with_a_stale_key_file_takes_its_schedule_from_the_replicas`.
+
+## Still open: pole and sector IDs that nothing remembers
+
+A sector's ID is its UDP port, and a pole's ID is in its key file. If the backups, the host directories and the site directory all predate an addition, `add-intersections` has the same input whether it repeats that addition or makes another.
+The manual promises that a repetition fits the installed key files, which needs the old IDs. So another addition gets them too (`forgotten_ids`), and a repetition in another order gets another port, at which its poles are silent until they have the new files.
+
+Numbering poles from a new start unless `former_intersection_id` is given would end their reuse. It was not built: everyone who follows the released manual would then have to visit the poles, and `update-poles` has no such column.
+The known effects of a reused ID are fixed one by one: [keys](bug-lost-pole-key-reused.md), [revocations](bug-forgotten-pole-id-stays-revoked.md) and [the archive](bug-refill-deletes-another-sector.md).
