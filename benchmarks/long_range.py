@@ -23,10 +23,11 @@ from msgspec.structs import replace
 from scipy.optimize import linear_sum_assignment
 
 from polefuse.constants import BUS, FRAME_PERIOD_S, FRAMES_PER_SECOND, SECOND_NS
+from polefuse.fusion.sector_fusion import run_steps
 from polefuse.maps.published_area import outline_approaches
 from polefuse.results.rendering import render_results
 from polefuse.results.schema import parse_result
-from polefuse.sector.pipeline import SectorPipeline, run_steps
+from polefuse.sector.pipeline import SectorPipeline
 from polefuse.simulation.corridor.cluster import CorridorCluster, build_scenario
 from polefuse.simulation.corridor.fixed_plan import FixedPlan
 from polefuse.simulation.corridor.network import (

@@ -6,6 +6,7 @@ The arguments override scenario keys. Server stages are summed over the three re
 """
 
 import functools
+import inspect
 import sys
 import time
 from collections import Counter
@@ -14,7 +15,7 @@ import numpy as np
 
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.evaluation.records import RecordBuffer
-from polefuse.fusion.sector_fusion import SectorFusion
+from polefuse.fusion.sector_fusion import SectorFusion, run_steps
 from polefuse.planner.radio import RadioEstimate
 from polefuse.planner.sector_planner import SectorPlanner
 from polefuse.pole import upload_builder
@@ -49,7 +50,7 @@ STAGES = {
     ),
     "server: close rule": (RadioEstimate, "is_nearly_complete predict_batch_offsets_ns"),
     "server: decode tokens": (bundles, "decode_measurements"),
-    "server: fusion": (SectorFusion, "fuse_frame"),
+    "server: fusion": (SectorFusion, "fuse_in_steps"),
     "server: planner": (SectorPlanner, "compute_coverage observe_frame observe_late plan_frame"),
     "server: pack outcome": (pipeline, "pack_outcome"),
     "server: replication": (
@@ -75,6 +76,15 @@ class StageTimer:
                 setattr(owner, name, self._wrap_function(stage, getattr(owner, name)))
 
     def _wrap_function(self, stage, function):
+        if inspect.isgeneratorfunction(function):
+            run_timed = self._wrap_function(stage, run_steps)
+
+            def run_in_one_step(*arguments):
+                yield from ()
+                return run_timed(function(*arguments))
+
+            return run_in_one_step
+
         @functools.wraps(function)
         def time_call(*arguments):
             outer_nested_ns, self._nested_ns = self._nested_ns, 0

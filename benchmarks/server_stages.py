@@ -40,7 +40,7 @@ STAGES = {
     "relay": ["sector.replica:SectorReplica._receive_relay"],
     "close rule": ["sector.pipeline:SectorPipeline.is_nearly_complete"],
     "dequantize, token head": ["sector.bundles:decode_measurements"],
-    "fuse": ["fusion.sector_fusion:SectorFusion.fuse_frame"],
+    "fuse": ["fusion.sector_fusion:SectorFusion.fuse_in_steps"],
     "batch, pack outcome": ["sector.pipeline:SectorPipeline.fuse_frame"],
     "planner: observe": ["planner.sector_planner:SectorPlanner.observe_frame"],
     "planner: plan": ["planner.sector_planner:SectorPlanner.plan_frame"],

@@ -29,7 +29,7 @@ def test_inputs_between_the_steps_of_a_fusion_change_no_outcome(monkeypatch):
     monkeypatch.undo()
     expected.run_frames(20)
     assert cluster.outcomes == expected.outcomes
-    assert answer_counts == [0] * 80 and len(cluster._read_answers) == 80
+    assert answer_counts == [0] * 120 and len(cluster._read_answers) == 120
 
 
 def test_shards_share_twice_the_capacity_fairly_and_on_time():

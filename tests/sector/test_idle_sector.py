@@ -43,13 +43,13 @@ def describe_outcomes(outcomes):
 
 @pytest.mark.parametrize("budget_mbit_s", [1.6, 0.05])
 def test_skipping_fusion_changes_no_abstain_and_no_recovery(monkeypatch, budget_mbit_s):
-    fused_frames, fuse_frame = [], SectorFusion.fuse_frame
+    fused_frames, fuse_frame = [], SectorFusion.fuse_in_steps
 
     def record_frame(fusion, frame, *arguments):
         fused_frames.append(frame)
         return fuse_frame(fusion, frame, *arguments)
 
-    monkeypatch.setattr(SectorFusion, "fuse_frame", record_frame)
+    monkeypatch.setattr(SectorFusion, "fuse_in_steps", record_frame)
     stored_outcomes, later_outcomes = play_outage(monkeypatch, budget_mbit_s, True)
     skipping_count = len(fused_frames)
     fused_frames.clear()

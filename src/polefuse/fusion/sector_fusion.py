@@ -1,7 +1,7 @@
 """Fuses one sector's tokens into objects and hazards, frame by frame."""
 
-from collections.abc import Sequence
-from typing import Final
+from collections.abc import Generator, Sequence
+from typing import Any, Final, TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -40,6 +40,17 @@ _CERTAIN_SCORE: Final = 0.8  # it stays over 0.5 when it is discounted for publi
 # seed_slots keeps a slot's own state if it is at most this many frames older than the outcome.
 _MAX_RETAINED_AGE_FRAMES: Final = 3
 _SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes, bytes, bytes])
+
+Result = TypeVar("Result")
+
+
+def run_steps(steps: Generator[None, None, Result]) -> Result:
+    """Return the result of steps, without serving other sectors between them."""
+    while True:
+        try:
+            next(steps)
+        except StopIteration as end:
+            return cast(Result, end.value)
 
 
 def split_snapshot(snapshot: bytes) -> tuple[bytes, bytes]:
@@ -123,6 +134,10 @@ class SectorFusion:
         return self._workspace.slot_view
 
     @property
+    def reads_detections(self) -> bool:
+        return self._reads_detections
+
+    @property
     def pole_health(self) -> PoleHealth:
         return self.calibration.get_health()
 
@@ -182,7 +197,11 @@ class SectorFusion:
         is_pending &= slots["estimate"]["score"] < _CERTAIN_SCORE
         return np.isin(np.arange(self._intersection_count), slots["intersection_row"][is_pending])
 
-    def fuse_frame(
+    def fuse_frame(self, frame: int, *arguments: Any, **keywords: Any) -> FusedFrame:
+        """Return the result of fuse_in_steps, without doing other work between the steps."""
+        return run_steps(self.fuse_in_steps(frame, *arguments, **keywords))
+
+    def fuse_in_steps(
         self,
         frame: int,
         pole_rows: NDArray[np.int64],
@@ -191,12 +210,13 @@ class SectorFusion:
         coverage: Coverage | None = None,
         view_ages_s: NDArray[np.float32] | None = None,
         token_lags_s: NDArray[np.float32] | None = None,
-    ) -> FusedFrame:
+    ) -> Generator[None, None, FusedFrame]:
         """Advance the slots to frame and fuse its tokens, in any order and with any duplicates.
 
         Frames may be skipped. Without coverage, each pole in the batch is assumed to have sent
         all of its candidates. view_ages_s [pole] is the age that each pole reports for its view,
-        and token_lags_s [batch row] how much older than that view each token is.
+        and token_lags_s [batch row] how much older than that view each token is. At each yield,
+        the caller may do other work, but must not read slots.
         """
         pole_rows = require_array(pole_rows, np.int64)
         token_indices = require_array(token_indices, np.int64)
@@ -227,11 +247,13 @@ class SectorFusion:
             reference, frame, frame_count, batch, coverage, view_ages_s, token_lags_s
         )
         self.newest_frame, self._is_view_current = frame, False
+        yield
         if self._reads_detections:
             update_beliefs(reference, self._existence_reference, coverage)
         estimate_slots(reference, frame_count)
         if self._reads_detections:
             update_scores(reference, self._existence_reference)
+        yield
         is_recent = frame - self._pair_frame <= MAX_HISTORY_GAP_FRAMES
         fused, self.pairs, self.pair_features = publish_frame(
             reference, pole_rows, token_indices, self.pairs if is_recent else self.pairs[:0]
@@ -278,7 +300,8 @@ class SectorFusion:
 
         The alarms among hazards continue too. An outcome without objects removes all slots,
         unless they are at most _MAX_RETAINED_AGE_FRAMES older than frame. steady_ids are the
-        objects that earlier results show to rest or to keep their velocity.
+        objects that earlier results show to rest or to keep their velocity; they matter only if
+        reads_detections.
         """
         if frame < self.newest_frame:
             raise ValueError(f"frame {frame} is before newest_frame {self.newest_frame}")

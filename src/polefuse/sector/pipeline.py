@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Generator, Mapping, Sequence
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -79,15 +79,6 @@ def _gather_tokens(
     return ids, indices, listed_rates
 
 
-def run_steps(steps: Generator[None, None, bytes]) -> bytes:
-    """Return the result of steps, without serving other sectors between them."""
-    while True:
-        try:
-            next(steps)
-        except StopIteration as end:
-            return bytes(end.value)
-
-
 class SectorPipeline:
     """The fusion and the planner of one layout."""
 
@@ -130,6 +121,11 @@ class SectorPipeline:
         self._active_frame = 0  # the first fused, or the newest with an upload or seeded slots
         self._is_idle = False  # every pole is silent, and no slot is left
         self._closed: deque[tuple[FrameCollection, Plan]] = deque(maxlen=_LATE_FRAME_COUNT)
+
+    def list_working_arrays(self) -> list[NDArray[Any]]:
+        """Return the large arrays that the first frames write."""
+        arrays = self.fusion.list_working_arrays() + self.coverage_maps.list_working_arrays()
+        return [*arrays, self._planner.tracked_tokens.tokens]
 
     def predict_batch_offsets_ns(self, plan: Plan, latest_offset_ns: int) -> tuple[int, int]:
         """Return the offsets from capture of the first and the last batch of a frame with plan."""
@@ -206,7 +202,7 @@ class SectorPipeline:
             # An object that such a pole does not send may be one that its failed sensor would see.
             coverage.new_candidates[is_partly_blind] = 0
         yield
-        fused = self.fusion.fuse_frame(
+        fused = yield from self.fusion.fuse_in_steps(
             frame,
             batch.pole_rows,
             batch.token_indices,
@@ -306,7 +302,7 @@ class SectorPipeline:
             is_uneven = np.isin(self.layout.intersection_ids, outcomes.find_uneven_motions(frame))
             objects = limit_scores(objects, is_uneven, motions)[0]
             hazards = outcomes.extract_hazards(self.layout.intersection_ids)
-            steady_ids = outcomes.find_steady_objects()
+            steady_ids = outcomes.find_steady_objects() if self.fusion.reads_detections else []
             self.fusion.seed_slots(outcomes.result_frame, objects, hazards, steady_ids)
             has_result = outcomes.find_results(self.layout.intersection_ids)
             # A survey that moves poles apart may leave copies of objects, until tokens refute them.

@@ -124,8 +124,7 @@ class SectorQueries:
 
     def list_working_arrays(self) -> list[NDArray[Any]]:
         """Return the memory that a takeover writes at once, which the caller can make resident."""
-        pipeline = self._proposer.pipeline
-        return pipeline.fusion.list_working_arrays() + pipeline.coverage_maps.list_working_arrays()
+        return self._proposer.pipeline.list_working_arrays()
 
     def find_slow_member(self, now: Instant) -> int | None:
         """Return the member whose live streams subscribers should avoid, if there is one."""

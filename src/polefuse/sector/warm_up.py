@@ -10,7 +10,7 @@ from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import CLASS_COUNT, MODALITY_NAMES, PLAN_LEAD_FRAMES, TOKENS_PER_POLE
 from polefuse.fusion.interface import Coverage
-from polefuse.fusion.sector_fusion import SectorFusion
+from polefuse.fusion.sector_fusion import SectorFusion, run_steps
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.sector_planner import SectorPlanner, create_policies
 from polefuse.planner.thinning import exclude_skipping_poles
@@ -23,7 +23,7 @@ from polefuse.sector.collection import FrameCollection
 from polefuse.sector.coverage.declarations import find_faced_cells
 from polefuse.sector.frame_plan import FramePlan
 from polefuse.sector.outcomes import DecidedOutcomes
-from polefuse.sector.pipeline import SectorPipeline, run_steps
+from polefuse.sector.pipeline import SectorPipeline
 from polefuse.sector.status import SectorCounters
 from polefuse.wire.body import EMPTY_BODY
 from polefuse.wire.field_of_view import Declaration, FieldOfView

@@ -33,7 +33,7 @@ SHARD_COSTS_MS = {
     "fusion": 28.0,
 }
 # The part of a fusion before each of its yields, and after the last.
-FUSION_STEP_SHARES = (0.05, 0.2, 0.4, 0.2, 0.15)
+FUSION_STEP_SHARES = (0.05, 0.2, 0.15, 0.14, 0.11, 0.2, 0.15)
 TICK_NS = MILLISECOND_NS
 MAX_STEAL_PERIOD_NS = 80 * MILLISECOND_NS
 # Phase in ms and members in priority order.

@@ -87,7 +87,7 @@ class SectorCalibration:
         groups["estimate"]["errors"] = groups["priors"]
         groups["period"] = COMPARISON_PERIOD_FRAMES
         groups["pairs"]["match_rates"] = INITIAL_MATCH_RATE
-        # Anonymous pages take no memory until they are written, which a standby never does.
+        # Anonymous pages take no memory until they are written. A standby has one per pole.
         log_bytes = layout.pole_count * LOG_LENGTH * POINT_DTYPE.itemsize
         log_memory = mmap.mmap(-1, log_bytes, mmap.MAP_PRIVATE)
         self._state = CalibrationState(
@@ -118,7 +118,8 @@ class SectorCalibration:
     def list_working_arrays(self) -> list[RecordArray]:
         """Return the large arrays that the first frames write."""
         state = self._state
-        return [state.groups, state.sightings, state.tracks, state.trials]
+        first_points = [log[:1] for log in state.logs]  # Each lies in a page of its own.
+        return [state.groups, state.sightings, state.tracks, state.trials, *first_points]
 
     def record_coverage(self, frame: int, coverage: Coverage) -> None:
         """Record which poles would have sent any new candidate of a working sensor in frame."""

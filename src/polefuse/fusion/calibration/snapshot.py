@@ -15,8 +15,7 @@ from polefuse.config.layout import SectorLayout
 from polefuse.fusion.calibration.agreement import PROBABLE_AGREEMENT
 from polefuse.fusion.calibration.comparison import CONVERGED_UPDATE_COUNT
 from polefuse.fusion.calibration.priors import USUAL_SIGMAS
-from polefuse.fusion.calibration.proposals.reconciliation import get_pairs
-from polefuse.fusion.calibration.proposals.views import set_estimated_poses
+from polefuse.fusion.calibration.proposals.views import restart_refinement
 from polefuse.fusion.calibration.state import (
     CATEGORY_COUNT,
     COMMON,
@@ -31,7 +30,7 @@ from polefuse.fusion.calibration.state import (
     CalibrationState,
 )
 from polefuse.fusion.poles import BEARING_BIN_COUNT
-from polefuse.fusion.slots import Record, RecordArray
+from polefuse.fusion.slots import RecordArray
 
 _FULL_EVIDENCE: Final = 10.0  # the next comparison lowers it to the maximum of each test
 _RESTORED_INFORMATION: Final = 10 / USUAL_SIGMAS**2  # of an estimate of verified poles
@@ -97,12 +96,17 @@ def match_records(
     return (rows, records) if is_finite else None
 
 
-def _settle_group(group: Record) -> None:
-    """Continue a restored estimate, whose initial updates would be costly and less precise."""
-    pairs, estimate = get_pairs(group), group["estimate"]
-    pairs["agreement"][pairs["is_verified"]] = PROBABLE_AGREEMENT
-    size, estimate["update_count"] = len(pairs) * ERROR_COUNT, CONVERGED_UPDATE_COUNT
-    estimate["information"][: size * size : size + 1] = np.tile(_RESTORED_INFORMATION, len(pairs))
+def _settle_groups(groups: RecordArray, rows: NDArray[np.int64]) -> None:
+    """Continue restored estimates, whose initial updates would be costly and less precise."""
+    estimates, member_counts = groups["estimate"], groups["member_count"][rows]
+    estimates["update_count"][rows] = CONVERGED_UPDATE_COUNT
+    indices, pair_indices = groups["pairs"]["is_verified"][rows].nonzero()
+    groups["pairs"]["agreement"][rows[indices], pair_indices] = PROBABLE_AGREEMENT
+    for count in set(member_counts.tolist()):
+        size, information = count * ERROR_COUNT, np.tile(_RESTORED_INFORMATION, count)
+        estimates["information"][rows[member_counts == count], : size * size : size + 1] = (
+            information
+        )
 
 
 class SnapshotCodec:
@@ -190,8 +194,9 @@ class SnapshotCodec:
         )
         for name in (*FAULT_FLAGS, "knock"):
             is_sound &= ~state.monitors[name].reshape(len(is_sound), -1).any(axis=1)
-        for group_row in np.setdiff1d(group_rows, self._group_rows[~is_sound]).tolist():
-            _settle_group(state.groups[group_row])
+        is_settled = np.ones(len(state.groups), np.bool_)
+        is_settled[self._group_rows[~is_sound]] = False
+        _settle_groups(state.groups, np.flatnonzero(is_settled))
         return group_rows
 
     def _pack_tests(self) -> bytes:
@@ -260,6 +265,5 @@ class SnapshotCodec:
     def _restart_groups(self, rows: NDArray[np.int64]) -> list[int]:
         group_rows: list[int] = np.unique(self._group_rows[rows]).tolist()
         self._state.monitors["knock_frame"][rows] = 0
-        for group_row in group_rows:
-            set_estimated_poses(self._state.groups[group_row], {})
+        restart_refinement(self._state.groups, group_rows)
         return group_rows

@@ -222,7 +222,7 @@ class CoverageMaps:
 
     def list_working_arrays(self) -> list[NDArray[Any]]:
         """Return the large arrays that the first frames write."""
-        return [self._cells, self.fields.witness_masks, self._trails.records]
+        return [self._cells, self.fields.witness_masks, self._trails.records, self._areas]
 
     def observe_frame(
         self,

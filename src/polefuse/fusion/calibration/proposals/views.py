@@ -2,6 +2,7 @@
 
 import cmath
 import functools
+from types import EllipsisType
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -110,9 +111,15 @@ def set_estimated_poses(group: Record, poses: dict[int, Pose]) -> None:
         shift_m = pose.origin_m - group["origins_m"][member]
         values = shift_m.real, shift_m.imag, cmath.phase(pose.factor), pose.latency_s
         estimate["errors"][member, [X, Y, HEADING, LATENCY]] = values
-    estimate["information"] = estimate["gradient"] = estimate["update_count"] = 0
-    group["change_count"] += 1
-    group["resume_frame"] = 0
+    restart_refinement(np.asarray(group), ...)
+
+
+def restart_refinement(groups: RecordArray, rows: list[int] | EllipsisType) -> None:
+    """Discard what the refinement has accumulated for the rows of groups."""
+    for name in ("information", "gradient", "update_count"):
+        groups["estimate"][name][rows] = 0
+    groups["change_count"][rows] += 1
+    groups["resume_frame"][rows] = 0
 
 
 class View:
