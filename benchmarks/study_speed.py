@@ -6,8 +6,9 @@
 
 archiver runs the commands against scripted replicas, which serve 200 intersections of the field
 world. queries generates the files of an archive, which no site produced: each intersection has
-20,000 vehicles a day, 10 conflicts an hour and 10 short outages a day. Days repeat the same random
-values. It has only the merged days, since these queries read nothing else.
+20,000 vehicles a day, 10 conflicts an hour and 10 short outages a day, of which half are partly
+observed. Days repeat the same random values. It has only the merged days, since these queries read
+nothing else.
 """
 
 import argparse
@@ -229,7 +230,7 @@ def generate_day(generator, ids):
         ids.repeat(21),
         edges[:, :-1].ravel(),
         edges[:, 1:].ravel(),
-        np.where(is_observed, "result", "no_evidence"),
+        np.where(is_observed | (np.arange(len(is_observed)) % 4 == 1), "result", "no_evidence"),
         is_observed,
         is_observed,
     ]
@@ -238,8 +239,10 @@ def generate_day(generator, ids):
         "totals": build_counts(volumes.sum(0, keepdims=True)),
         "conflicts": pa.table(conflicts),
         "episodes": (table := pa.table(episodes).cast(SCHEMAS["episodes"])),
-        "episode_totals": sum_episodes(table),
-        "coverage": pa.table(coverage, SCHEMAS["coverage"].names),
+        "coverage": (
+            periods := pa.table(coverage, SCHEMAS["coverage"].names).cast(SCHEMAS["coverage"])
+        ),
+        "episode_totals": sum_episodes(table, periods),
     }
 
 

@@ -46,7 +46,6 @@ the minute before a written one has disappeared. It asks the nodes for one frame
 
 ## Limits
 
-- A neighbouring minute without a gap is not analysed again, so a road user who passed within seconds of a filled gap's edge can stay uncounted.
 - A filled minute uses the current map.
 - The search verifies minutes and coverage files. It does not read tracks, or the other files of merged units.
 

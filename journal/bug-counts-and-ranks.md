@@ -11,5 +11,4 @@ Tester models found these on real processes. The tests are in `tests/studies/tes
 
 **Cost.** `counts` can have one more series per intersection. Minutes that are already archived keep their passages in ignored areas.
 
-**Still open.** An intersection with corner buildings has no pedestrian rate, so it still ranks below every one with a positive rate. For that reason a ranking without `--kind` keeps the vehicles' coverage:
-the pedestrians' would take the rate from all such intersections. Both need a coverage that is judged on the crosswalks, and not on a square. No fix was tried.
+Corner buildings, and the ranking of all kinds, have [their own entry](bug-crosswalks-and-buildings.md).

@@ -8,4 +8,4 @@ A tester model found it in the fix for clocks that ran ahead. After the restore,
 
 **Test.** `test_quarter_hour_with_outcomes_after_the_site_s_time_is_in_its_future`. The tester's script now gives 0 cars.
 
-The same tester found that a vehicle at the edge of a filled gap can be counted twice, since the neighbouring minute keeps its analysis of the cut track. That is the cause of `edge_of_a_filled_gap`, and is open.
+The same tester found that a vehicle at the edge of a filled gap can be counted twice, since the neighbouring minute keeps its analysis of the cut track. That has [its own entry](bug-edge-of-a-filled-gap.md).

@@ -1,10 +1,10 @@
 # Road users who waited over 30 s inside the intersection were not counted
 
-**Found by** a tester, a model, on real processes (`archive/long-wait-not-counted`). It is fixed only for waits over 13 m beyond the centre, so the reproduction now loses 3 of its 6 road users instead of all.
+**Found by** a tester, a model, on real processes (`archive/long-wait-not-counted`). A first fix covered only waits over 13 m beyond the centre.
 
 **Cause.** A passage was dated to the last 6 s before the vehicle left the circle of 26 m. That minute sees only 30 s before its start, where the vehicle already stood, so it found no approach.
 
-**Fix.** A passage is dated by the first sample that is 13 m from the centre, and 6 m beyond the closest approach. That precedes a bus stop or a queue on the exit.
+**First fix.** A passage is dated by the first sample that is 13 m from the centre, and 6 m beyond the closest approach. That precedes a bus stop or a queue on the exit.
 The 13 m are the 7 m within which a track needs no approach, plus the departure, so every period that finds a passage agrees on that sample.
 
 A throwaway fuzzer drove single vehicles at 1.5 to 12 m/s through the writer's periods, with one or two stops anywhere within 26 m and 0.15 m of noise. None was counted twice.
@@ -17,9 +17,35 @@ A throwaway fuzzer drove single vehicles at 1.5 to 12 m/s through the writer's p
 
 The one new loss stood exactly 6 m beyond its closest approach, so the periods disagreed on whether it had departed.
 
-**Still open.** A long wait around the closest approach, or on a pedestrian refuge, loses the road user or their leg, because no period sees both ends.
-That needs the earlier part of the track from the archive's `tracks`, which was not tried. A longer lookback only moves the limit, and the writer's memory and CPU time grow with it.
+## Waits anywhere
 
-**Cost.** A vehicle that leaves slowly within seconds of the minute in which the archiver is upgraded can be missed.
+A wait around the closest approach, or on a refuge, still lost the road user, because no period saw both ends. The writer now detects that case: a track that starts with the period, shows no approach, and leaves during the minute.
+For those intersections only, it prepends the archive's `tracks`, a minute at a time and for up to 10 minutes. A minute stays a function of the archive, so restarts and second archivers agree, and tracks are joined across a change of ID as usual.
 
-**Test.** `test_bus_that_waits_long_after_the_centre_is_counted_once`.
+A passage now also completes only at a sample that moves outwards at 1 m/s. Otherwise noise could complete it during the wait, and each parked car would need its history every minute.
+
+| Rejected | Why |
+|---|---|
+| A longer lookback | Memory and CPU time grow for every intersection and minute. |
+| A table of open passages | A new format, and a second way to join tracks. |
+| Date a passage at its exit | A car that parks just after the centre would never count. |
+
+A throwaway fuzzer drove 1,200 vehicles at 0.5 to 12 m/s and 1,200 pedestrians, each with one or two stops of 30 to 120 s anywhere within 26 m, and 0.15 m of noise.
+
+| Wrong of 1,200 | Vehicles | Pedestrians |
+|---|--:|--:|
+| Before | 242 lost, 9 misnamed | 230 lost |
+| After | 1 lost | 7 lost, 2 doubled |
+
+The remaining ten were not traced. The likely cause for pedestrians is a wait 2.5 m from an unmapped crosswalk's middle, whose estimate shifts between minutes.
+
+| Summed error against the truth, new seeds | Before | After |
+|---|--:|--:|
+| SUMO grid, cycles of 180 s, a trip every 0.6 s, 2,850 vehicles each; seeds 8101 to 8103 | 0.78, 0.70, 0.59% | 0.70, 0.70, 0.59% |
+| Field world with 35 objects, 3,750 vehicles each; seeds 8104 and 8105 | 0.37, 0.49% | 0.37, 0.51% |
+
+So simulated traffic hardly has this case: the error there was already below 1%, and only the fuzzer shows the gain.
+
+**Cost.** The analysis of a minute took 17 to 27% more CPU time in the field world, and 25 to 75% more in the congested grid, in single runs on a busy machine. That includes [the new coverage](bug-crosswalks-and-buildings.md). An S3 archiver downloads the earlier tracks.
+
+**Tests.** `test_bus_that_waits_long_after_the_centre_is_counted_once`, `test_road_users_with_a_long_wait_are_counted_once` and `test_vehicle_that_creeps_through_in_a_queue_is_counted_once`.

@@ -303,3 +303,9 @@ These expected failures [pass now](last-wrong-answers.md), and have moved with t
 
 `test_detectors_follow_traffic_and_fail_safe` needs a zone that does not call, and uses one in which nobody is ever seen. Such a zone now calls by default, so the test sets
 `no_activity_s = 300`, the earlier default. Its assertions are unchanged.
+
+The fixes of [crosswalks and rankings](bug-crosswalks-and-buildings.md) and of [filled gaps](bug-edge-of-a-filled-gap.md) changed these:
+
+- `test_intersections_are_ranked_per_observed_hour` and one case of `test_rate_has_only_the_conflicts_of_the_observed_time` expected the vehicles' hours for a ranking of all kinds, which was the bug.
+- `test_conflicts_without_a_rate_rank_above_an_intersection_without_conflicts` hides a quarter of the intersection, since a corner building no longer takes its rate.
+- The expected failures of `known_issues/test_studies.py` became wider tests in `studies/test_movements.py`, `archive/test_queries.py` and `archive/test_follower.py`.

@@ -17,7 +17,15 @@ from polefuse.archive.store import Store, StoreError
 from polefuse.client import Client
 from polefuse.client.connection import HistoryGap
 from polefuse.client.history import HistoryReader
-from tests.support.archive.scenes import MIDNIGHT, SECTOR, Archive, build_busy_scene, read_files
+from tests.support.archive.scenes import (
+    MIDNIGHT,
+    SECTOR,
+    THROUGH,
+    Archive,
+    Scene,
+    build_busy_scene,
+    read_files,
+)
 from tests.support.archive.site import TOKEN, ScriptedSite
 
 # It includes the end of a quarter hour and of a day.
@@ -266,6 +274,21 @@ def test_site_with_clocks_behind_takes_no_counts_out_of_the_archive(site, tmp_pa
     site.get_site_frame = lambda: MIDNIGHT - 1
     follow_site(site, tmp_path / "expected", period=range(PERIOD.start, MIDNIGHT))
     assert read_files(tmp_path / "expected") == expected_files
+
+
+@pytest.mark.parametrize("gap_start", [MIDNIGHT - 600, MIDNIGHT - 570, MIDNIGHT + 30])
+def test_road_users_at_the_edges_of_a_filled_gap_are_counted_once(site, tmp_path, gap_start):
+    scene, gap = Scene(), range(gap_start, gap_start + 560)
+    for frame in (*range(gap.start - 110, gap.start, 15), *range(gap.stop - 70, gap.stop, 15)):
+        scene.add_user(frame, THROUGH)
+        scene.add_user(frame, [(0, 40, 2), (2, 5, 2), (12, -40, 2)])
+    site.outcomes = dict(scene.list_outcomes(range(PERIOD.start, SITE_FRAME)))
+    follow_site(site, tmp_path / "expected")
+    for gaps in ([("lost", gap)], []):
+        site.gaps = [gaps] * 3
+        follow_site(site, tmp_path / "filled")
+    filled, expected = (Archive(str(tmp_path / name)) for name in ("filled", "expected"))
+    assert filled.read_rows("passages") == expected.read_rows("passages")
 
 
 def test_full_store_frees_old_tracks_before_it_writes(site, tmp_path):

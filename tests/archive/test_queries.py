@@ -8,9 +8,11 @@ from importlib.resources import files
 from zoneinfo import ZoneInfo
 
 import msgspec
+import pyarrow.parquet as pq
 import pytest
 
 from polefuse.archive.csv_text import format_text
+from polefuse.archive.layout import OBSERVED_COUNT_COLUMNS
 from polefuse.archive.periods import BinSize, divide_period, load_time_zone, parse_time
 from polefuse.errors import InputError
 from tests.support.archive.scenes import LEFT, MIDNIGHT, NORTH_CROSSING, SECTOR, Archive, Scene
@@ -134,7 +136,7 @@ def test_intersections_are_ranked_per_observed_hour(archive):
             assert float(row["conflicts_per_hour"]) == pytest.approx(rate, rel=1e-3)
         return [(row["intersection"], row["conflicts"], row["observed_hours"][:5]) for row in rows]
 
-    assert list_ranks("--rank=rate") == [("0", "3", "0.783"), ("1", "1", "0.533")]
+    assert list_ranks("--rank=rate") == [("0", "3", "0.783"), ("1", "1", "0.408")]
     assert list_ranks("--rank=severity", "--kind=pedestrian") == [
         ("1", "1", "0.408"),
         ("0", "3", "0.783"),
@@ -283,14 +285,14 @@ def test_unobserved_pedestrians_are_unknown_beside_observed_vehicles(tmp_path):
 def test_conflicts_without_a_rate_rank_above_an_intersection_without_conflicts(tmp_path):
     scene, archive, period = Scene(), Archive(str(tmp_path)), range(MIDNIGHT, MIDNIGHT + 600)
     scene.add_step_out(MIDNIGHT + 100, intersection=1)
-    scene.rectangles |= {(frame, 1): [(11, 11, 42, 42, 3)] for frame in period}
+    scene.rectangles |= {(frame, 1): [(0, 0, 42, 42, 3)] for frame in period}
     archive.write_period(scene.list_outcomes, period)
     rows = archive.run_query("conflicts", "--rank=rate", "--kind=pedestrian")
     assert [(row["intersection"], row["conflicts"]) for row in rows] == [("1", "1"), ("0", "0")]
 
 
 @pytest.mark.parametrize(
-    ("user_mask", "kind", "expected_share"), [(3, "", 0.5), (2, "pedestrian", 0.5), (2, "", 1)]
+    ("user_mask", "kind", "expected_share"), [(3, "", 0.5), (2, "pedestrian", 0.5), (2, "", 0.5)]
 )
 def test_rate_has_only_the_conflicts_of_the_observed_time(
     tmp_path, user_mask, kind, expected_share
@@ -306,3 +308,43 @@ def test_rate_has_only_the_conflicts_of_the_observed_time(
     assert min(float(row["observed_share"]) for row in rows) == expected_share
     rates = [float(row["conflicts_per_hour"]) for row in rows]
     assert rates == pytest.approx([120, 120], rel=0.05)
+
+
+@pytest.mark.parametrize(("kind", "expected_share"), [("", 0), ("crossing", 1)])
+def test_ranking_states_that_pedestrians_were_unobserved(tmp_path, kind, expected_share):
+    scene, archive, period = Scene(), Archive(str(tmp_path)), range(MIDNIGHT, MIDNIGHT + 600)
+    scene.rectangles = {(frame, 0): [(-42, -42, 42, 42, 2)] for frame in period}
+    archive.write_period(scene.list_outcomes, period)
+    options = "--rank=rate", "--intersection=id:0", *[f"--kind={kind}"] * bool(kind)
+    assert float(archive.run_query("conflicts", *options)[0]["observed_share"]) == expected_share
+
+
+def test_intersection_without_a_rate_ranks_by_the_conflicts_that_were_seen(tmp_path):
+    scene, archive, period = Scene(), Archive(str(tmp_path)), range(MIDNIGHT, MIDNIGHT + 600)
+    for offset, intersection in ((100, 0), (100, 1), (400, 1)):
+        scene.add_step_out(MIDNIGHT + offset, intersection=intersection)
+    scene.rectangles = {(frame, 1): [(0, 0, 42, 42, 2)] for frame in period}
+    archive.write_period(scene.list_outcomes, period)
+    rows = archive.run_query("conflicts", "--rank=rate")
+    assert [(row["intersection"], bool(row["conflicts_per_hour"])) for row in rows] == [
+        ("1", False),
+        ("0", True),
+    ]
+
+
+def test_day_of_format_2_gives_the_same_ranking_before_and_after_its_upgrade(tmp_path):
+    scene, archive, period = Scene(), Archive(str(tmp_path)), range(MIDNIGHT - 600, MIDNIGHT)
+    for offset, intersection in itertools.product((100, 400), range(2)):
+        scene.add_step_out(period[offset], intersection=intersection)
+    scene.rectangles |= {(frame, 1): [(0, -42, 42, 42, 2)] for frame in period[300:]}
+    writer = archive.write_period(scene.list_outcomes, period)
+    query = "conflicts", "--rank=rate", "--from=2024-10-03", "--to=2024-10-04"
+    expected_rows, (path,) = archive.run_query(*query), tmp_path.glob("days/episode_totals/*/*")
+    assert [float(row["conflicts_per_hour"]) for row in expected_rows] == pytest.approx(
+        [120, 120], rel=0.05
+    )
+    expected_table = pq.ParquetFile(path).read()
+    pq.write_table(expected_table.drop_columns(list(OBSERVED_COUNT_COLUMNS)), path)
+    assert archive.run_query(*query) == expected_rows
+    writer.describe_archived_intersections()
+    assert pq.ParquetFile(path).read() == expected_table

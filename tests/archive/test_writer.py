@@ -203,8 +203,8 @@ def test_archive_of_another_site_or_format_is_refused(tmp_path):
     create_archive(Store(str(tmp_path)), "Bolinas", 1)
     with pytest.raises(InputError, match="is the archive of another site, 'Bolinas'"):
         create_archive(Store(str(tmp_path)), "Bolinas", 2)
-    (tmp_path / "archive.json").write_text('{"format_version": 3}')
-    assert "has archive format 3" in Archive(str(tmp_path)).get_error("counts")
+    (tmp_path / "archive.json").write_text('{"format_version": 4}')
+    assert "has archive format 4" in Archive(str(tmp_path)).get_error("counts")
 
 
 def test_writer_waits_while_its_volume_is_not_mounted(tmp_path):
@@ -338,3 +338,16 @@ def test_quarter_hour_with_outcomes_after_the_site_s_time_is_in_its_future(tmp_p
     assert quarter in list_units_after(store, 0, MIDNIGHT + 3000)
     assert list_units_after(store, 0, quarter.stop_frame - 5) == [minute]
     assert list_units_after(store, 0, period.stop - 5) == []
+
+
+def test_revision_with_fewer_frames_around_its_minute_keeps_the_rows(tmp_path):
+    scene, archive = Scene(), Archive(str(tmp_path))
+    scene.add_user(MIDNIGHT + 560, THROUGH)
+    writer = archive.write_period(scene.list_outcomes, range(MIDNIGHT, MIDNIGHT + 1200))
+    for minute, gap in itertools.product((0, 600), (range(-300, 599), range(600, 1300))):
+        frames = writer.seek_minute(MIDNIGHT + minute)
+        lost = HistoryGap("lost", MIDNIGHT + gap.start, MIDNIGHT + gap.stop)
+        outcomes = [item for item in scene.list_outcomes(frames) if item[0] - MIDNIGHT not in gap]
+        writer.write_minute(frames, [*outcomes, lost], is_revision=True)
+        writer.seek_minute(0)
+        assert len(archive.read_rows("minutes/passages")) == 1

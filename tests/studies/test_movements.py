@@ -229,3 +229,73 @@ def test_bus_that_waits_long_after_the_centre_is_counted_once(tmp_path, start_s,
     waypoints = [(0, -40, -2), (6, x_m, -2), (6 + wait_s, x_m, -2), (10 + wait_s, 40, -2)]
     (scene := Scene()).add_user(MIDNIGHT + 10 * start_s, waypoints, "bus")
     assert list_passages(tmp_path, scene, 4) == [("west", "through", "bus")]
+
+
+@pytest.mark.parametrize("breaks", [(), [range(300, 310)]])
+@pytest.mark.parametrize(("start_s", "wait_s"), [(20, 45), (50, 100), (5, 400)])
+def test_road_users_with_a_long_wait_are_counted_once(tmp_path, start_s, wait_s, breaks):
+    scene, frame = Scene(), MIDNIGHT + 10 * start_s
+
+    def add_waiting_user(before, after, name="car"):
+        time_s, *position = before[-1]
+        waypoints = [(time_s + wait_s + t, *item) for t, *item in [(0, *position), *after]]
+        scene.add_user(frame, [*before, *waypoints], name, breaks=breaks)
+
+    add_waiting_user([(0, -40, -5), (3, -10, -5), (4, -7, -8)], [(4, -5, -40)])
+    add_waiting_user([(0, 40, 2), (5, 2, 2), (6, -2, -2)], [(5, -2, -40)], "bus")
+    add_waiting_user([(0, -10, 12), (7, 0, 12)], [(7, 10, 12)], "pedestrian")
+    assert sorted(list_passages(tmp_path, scene, 9)) == [
+        ("east", "left", "bus"),
+        ("north", "crosswalk", "pedestrian"),
+        ("west", "right", "car"),
+    ]
+
+
+@pytest.mark.parametrize("duration_s", [100, 300])
+def test_vehicle_that_creeps_through_in_a_queue_is_counted_once(tmp_path, duration_s):
+    waypoints = [(0, -40, -2), (3, -12, -2), (duration_s, 22, -2), (duration_s + 4, 40, -2)]
+    (scene := Scene()).add_user(START, waypoints)
+    assert list_passages(tmp_path, scene, 6) == [("west", "through", "car")]
+
+
+@pytest.mark.parametrize("turn_deg", [0, 90])
+@pytest.mark.parametrize("half_width_m", [1.5, 2.25, 4])
+def test_crosswalk_of_any_width_counts_only_those_who_cross(tmp_path, half_width_m, turn_deg):
+    """The street is 4 m wide. Turned, it is a slip lane, whose crossing points at the centre."""
+
+    def turn_point(x_m, y_m):
+        return (y_m, 14 - x_m) if turn_deg else (x_m, 14 + y_m)
+
+    scene = Scene()
+    for frame, points in ((START, [(-8, 0), (8, 0)]), (START + 200, [(3, -8), (3, 8)])):
+        waypoints = [(12 * index, *turn_point(*item)) for index, item in enumerate(points)]
+        scene.add_user(frame, waypoints, "pedestrian")
+    corners = [turn_point(*item) for item in build_rectangle(-2, -half_width_m, 2, half_width_m)]
+    content = format_collection([build_feature("crosswalk", corners)], polefuse_map_version=1)
+    list_passages(tmp_path, scene, map_content=content.encode())
+    assert [row["id"] for row in Archive(str(tmp_path)).read_rows("minutes/passages")] == [1]
+
+
+@pytest.mark.parametrize(
+    ("rectangle", "skew_deg", "has_map", "is_observed"),
+    [
+        pytest.param((11, 11, 42, 42), 0, False, True, id="a corner building"),
+        pytest.param((-4, 10, 4, 14), 0, False, False, id="a crosswalk"),
+        pytest.param((-2, 12, 2, 42), 45, False, True, id="a building between diagonal streets"),
+        pytest.param((8, 8, 12, 12), 45, False, False, id="a diagonal street"),
+        pytest.param((-4, 10, 4, 14), 0, True, True, id="a leg without a mapped crosswalk"),
+        pytest.param((-2, -34, 2, -30), 0, True, False, id="a distant mapped crosswalk"),
+    ],
+)
+def test_pedestrians_are_observed_if_their_crossings_are(
+    tmp_path, rectangle, skew_deg, has_map, is_observed
+):
+    scene, period = Scene(), range(MIDNIGHT + 600, MIDNIGHT + 1200)
+    scene.add_user(START, THROUGH, turn_deg=skew_deg)
+    scene.rectangles = {(frame, 0): [(*rectangle, 3)] for frame in period}
+    crosswalks = [build_feature("crosswalk", build_rectangle(-8, -35, 8, -31))] * has_map
+    list_passages(
+        tmp_path, scene, 2, format_collection(crosswalks, polefuse_map_version=1).encode()
+    )
+    rows = Archive(str(tmp_path)).read_rows("minutes/coverage")
+    assert all(row["observes_pedestrians"] for row in rows) == is_observed

@@ -30,7 +30,13 @@ from polefuse.archive.layout import (
 )
 from polefuse.archive.periods import convert_frame
 from polefuse.archive.store import MissingFileError, Store
-from polefuse.archive.units import build_schema, clip_coverage, get_array, read_unit_table
+from polefuse.archive.units import (
+    INTERSECTION_STRIDE,
+    build_schema,
+    clip_coverage,
+    get_array,
+    read_unit_table,
+)
 from polefuse.errors import InputError
 from polefuse.parallel import count_cores
 
@@ -39,7 +45,6 @@ Value = TypeVar("Value")
 
 _ALL_FRAMES: Final = range(2**62)
 _ATTEMPT_COUNT: Final = 3
-INTERSECTION_STRIDE: Final = 2**44  # exceeds every frame
 _MAX_PERIOD_DAYS: Final = 3660
 
 
@@ -138,15 +143,16 @@ class Catalog:
     ) -> Any:
         """Return columns of table name in units. Those in encoded are dictionary arrays."""
         units = list(units)
-        tables = [self._read_unit(unit, name, columns, encoded) for unit in units]
+        tables = [self.read_unit(name, unit, columns, encoded) for unit in units]
         table = pa.concat_tables(tables or [build_schema(name, columns, encoded).empty_table()])
         if units and name in ("coverage", "conflicts") and "intersection" in columns:
             self._require_descriptions(units[0].shard, table)
         return table
 
-    def _read_unit(
-        self, unit: Unit, name: str, columns: Sequence[str], encoded: Sequence[str]
+    def read_unit(
+        self, name: str, unit: Unit, columns: Sequence[str], encoded: Sequence[str] = ()
     ) -> Any:
+        """Return columns of table name in unit, without the frames that an earlier shard has."""
         frames = range(unit.first_frame, unit.stop_frame)
         parts = [
             clip_coverage(read_unit_table(self.store, item, "coverage"), frames).filter(

@@ -17,7 +17,13 @@ from polefuse.archive.layout import (
     list_minutes,
     list_quarters,
 )
-from polefuse.archive.store import DamagedFileError, MissingFileError, Store, encode_table
+from polefuse.archive.store import (
+    DamagedFileError,
+    MissingColumnError,
+    MissingFileError,
+    Store,
+    encode_table,
+)
 from polefuse.archive.units import (
     is_whole,
     mark_frames,
@@ -74,7 +80,7 @@ def _write_day(store: Store, day: Unit) -> None:
         names = ("counts", "conflicts", "episodes", "coverage")
         tables = _read_tables(store, names, list_quarters(store, day))
         tables["totals"] = sum_volumes(tables["counts"], ("volume", "sum"), day)
-        tables["episode_totals"] = sum_episodes(tables["episodes"])
+        tables["episode_totals"] = sum_episodes(tables["episodes"], tables["coverage"])
         tables["coverage"] = merge_periods(tables["coverage"])
         for name, path in paths.items():
             content = bytes(encode_table(tables[name].cast(SCHEMAS[name])))
@@ -84,6 +90,20 @@ def _write_day(store: Store, day: Unit) -> None:
                 is_written = old != content and store.replace_file(path, content, old)
             if not is_written and _read_file(store, path) != content:
                 break
+
+
+def upgrade_day(store: Store, day: Unit) -> None:
+    """Add the columns of format 3 to the episode_totals of day, which make a ranking faster."""
+    name = "episode_totals"
+    with contextlib.suppress(DamagedFileError):  # A query names the damaged file.
+        try:
+            read_unit_table(store, day, name)
+        except MissingColumnError:
+            previous = store.read_bytes(day.get_path(name))
+            totals = sum_episodes(
+                *(read_unit_table(store, day, key) for key in ("episodes", "coverage"))
+            )
+            store.replace_file(day.get_path(name), encode_table(totals), previous)
 
 
 def _merge_minutes(store: Store, quarter: Unit, minutes: Sequence[Unit]) -> None:

@@ -12,13 +12,20 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from numpy.typing import NDArray
 
-from polefuse.archive.catalog import INTERSECTION_STRIDE, Catalog, find_intersection_indices
+from polefuse.archive.catalog import Catalog, find_intersection_indices
 from polefuse.archive.csv_text import format_text, join_lines
-from polefuse.archive.layout import CONFLICT_MEASURES, DAY_FRAMES, QUARTER_FRAMES, SCHEMAS, Unit
+from polefuse.archive.layout import (
+    CONFLICT_MEASURES,
+    DAY_FRAMES,
+    OBSERVED_COUNT_COLUMNS,
+    QUARTER_FRAMES,
+    SCHEMAS,
+    Unit,
+)
 from polefuse.archive.periods import convert_frame
-from polefuse.archive.units import get_array, sum_episodes
+from polefuse.archive.store import MissingColumnError
+from polefuse.archive.units import get_array, mark_observed_rows, sum_episodes
 from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.parallel import count_cores
 from polefuse.results.tables import HazardKind
@@ -106,66 +113,60 @@ def _read_conflicts(
     return table if is_kept.all() else table.filter(is_kept)
 
 
-def _read_totals(catalog: Catalog, query: ConflictQuery, ids: list[int], units: list[Unit]) -> Any:
-    """Return the episode_totals of what query selects in units, with other intersections too."""
+def _iterate_totals(
+    catalog: Catalog,
+    query: ConflictQuery,
+    ids: list[int],
+    units: list[Unit],
+    coverage: Any,
+    columns: Sequence[str],
+) -> Iterator[Any]:
+    """Yield columns of the episode_totals of units, of other kinds and intersections too."""
     days = [
         unit
         for unit in units
         if unit.frame_count == DAY_FRAMES and _is_inside(unit, query) and not query.min_severity
     ]
-    totals = catalog.read_units("episode_totals", days, SCHEMAS["episode_totals"].names)
-    if query.kinds:
-        totals = totals.filter(pc.field("kind").isin(list(query.kinds)))
     others = sorted(set(units).difference(days))
+    for day in days:
+        try:
+            yield catalog.read_unit("episode_totals", day, columns)
+        except MissingColumnError:  # No archiver has upgraded it yet.
+            others.append(day)
     episodes = _read_conflicts(catalog, query, "episodes", SCHEMAS["episodes"].names, ids, others)
-    return pa.concat_tables([totals, sum_episodes(episodes.unify_dictionaries())])
-
-
-def _sum_unobserved_episodes(
-    catalog: Catalog, query: ConflictQuery, ids: list[int], units: list[Unit]
-) -> NDArray[np.float64]:
-    """Return for each of ids the probabilities of the episodes in results that are not observed."""
-    names = ["observes_vehicles", *["observes_pedestrians"] * ("pedestrian" in query.kinds)]
-    table = catalog.read_units(
-        "coverage", units, ["intersection", "start_time", "stop_time", "state", *names]
-    )
-    is_observed = np.all([get_array(table, name) for name in names], axis=0)
-    table = table.filter(~is_observed & (find_intersection_indices(table, ids) >= 0))
-    table = table.filter(pc.field("state") == "result")
-    starts, stops = (get_array(table, name) for name in ("start_time", "stop_time"))
-    units = [
-        unit for unit in units if ((starts < unit.stop_frame) & (stops > unit.first_frame)).any()
-    ]
-    columns = ["intersection", "frame", "probability"]
-    episodes = _read_conflicts(catalog, query, "episodes", columns, ids, units)
-    # The intersections follow each other on one axis, on which no two periods overlap.
-    offsets = find_intersection_indices(table, ids).astype(np.int64) * INTERSECTION_STRIDE
-    rows = find_intersection_indices(episodes, ids).astype(np.int64)
-    keys = rows * INTERSECTION_STRIDE + get_array(episodes, "frame")
-    begun_counts, ended_counts = (
-        np.searchsorted(np.sort(offsets + frames), keys, "right") for frames in (starts, stops)
-    )
-    weights = get_array(episodes, "probability") * (begun_counts > ended_counts)
-    return np.bincount(rows, weights, len(ids)).astype(np.float64)
+    starts, stops = (get_array(coverage, name) for name in ("start_time", "stop_time"))
+    is_needed = np.zeros(len(coverage), np.bool_)
+    for first_frame in {unit.get_parent(DAY_FRAMES).first_frame for unit in others}:
+        is_needed |= (starts < first_frame + DAY_FRAMES) & (stops > first_frame)
+    yield sum_episodes(episodes.unify_dictionaries(), coverage.filter(is_needed)).select(columns)
 
 
 def _rank_shard(
     catalog: Catalog, query: ConflictQuery, ids: list[int], units: list[Unit]
 ) -> list[IntersectionRank]:
-    totals = _read_totals(catalog, query, ids, units)
+    names = [name for name in SCHEMAS["coverage"].names if name != "state"]
+    coverage = catalog.read_units("coverage", units, names)
+    # A conflict with a pedestrian needs both kinds of road user to be observed.
+    has_pedestrians = not query.kinds or "pedestrian" in query.kinds
+    columns = ["intersection", "conflict_count", "expected_count", "max_severity"]
+    columns += [OBSERVED_COUNT_COLUMNS[has_pedestrians], *["kind"] * bool(query.kinds)]
+    totals = pa.concat_tables(_iterate_totals(catalog, query, ids, units, coverage, columns))
+    if query.kinds:
+        totals = totals.filter(pc.field("kind").isin(list(query.kinds)))
     # The other intersections go to the last element.
-    rows, sums = find_intersection_indices(totals, ids), np.zeros((3, len(ids) + 1))
+    rows, sums = find_intersection_indices(totals, ids), np.zeros((4, len(ids) + 1))
     np.add.at(sums[0], rows, get_array(totals, "conflict_count"))
     np.add.at(sums[1], rows, get_array(totals, "expected_count"))
     np.maximum.at(sums[2], rows, get_array(totals, "max_severity"))
-    counts, expected_counts, severities = sums[:, :-1].round(2)
-    unobserved_counts = _sum_unobserved_episodes(catalog, query, ids, units)
-    observed_counts = np.maximum(sums[1, :-1] - unobserved_counts, 0).round(2)
-    frame_counts = catalog.count_observed_frames(
-        ids, units, np.array([query.period.start, query.period.stop])
+    np.add.at(sums[3], rows, get_array(totals, OBSERVED_COUNT_COLUMNS[has_pedestrians]))
+    counts, expected_counts, severities, observed_counts = sums[:, :-1].round(2)
+    starts, stops = (
+        get_array(coverage, name).clip(query.period.start, query.period.stop)
+        for name in ("start_time", "stop_time")
     )
-    # A conflict with a pedestrian needs both kinds of road user to be observed.
-    frame_counts = frame_counts.min(1) if "pedestrian" in query.kinds else frame_counts[:, 0]
+    lengths = (stops - starts) * mark_observed_rows(coverage)[has_pedestrians]
+    frame_counts = np.zeros(len(ids) + 1, np.int64)
+    np.add.at(frame_counts, find_intersection_indices(coverage, ids), lengths)
     return [
         IntersectionRank(
             key,
@@ -182,7 +183,7 @@ def _rank_shard(
             expected_counts.tolist(),
             observed_counts.tolist(),
             severities.tolist(),
-            frame_counts[:, 0].tolist(),
+            frame_counts[:-1].tolist(),
             strict=True,
         )
     ]
@@ -194,8 +195,9 @@ def rank_intersections(
     """Return the intersections, worst first. Those that were never observed come last."""
 
     def get_sort_key(item: IntersectionRank) -> list[float]:
-        # Conflicts without observed time have no rate, but rank above an absence of conflicts.
-        rate = (item.conflicts_per_hour or 0) if item.conflict_count else item.conflicts_per_hour
+        rate = item.conflicts_per_hour
+        if rate is None and item.expected_count is not None:  # The true rate is at least this.
+            rate = item.expected_count * _HOUR_FRAMES / len(query.period)
         values = [-1 if value is None else value for value in (rate, item.max_severity)]
         return values if key is RankingKey.RATE else values[::-1]
 

@@ -33,7 +33,9 @@ def _mark_duplicates(duplicates: Any, unit: Unit) -> Iterator[tuple[int, FrameMa
 
 def _read_rows(store: Store, unit: Unit, name: str, duplicates: Any) -> Any:
     if name == "episode_totals":
-        return sum_episodes(_read_rows(store, unit, "episodes", duplicates))
+        return sum_episodes(
+            *(_read_rows(store, unit, key, duplicates) for key in ("episodes", "coverage"))
+        )
     if name == "totals":
         return sum_volumes(_read_rows(store, unit, "counts", duplicates), ("volume", "sum"), unit)
     if name == "counts" and unit.frame_count == QUARTER_FRAMES:

@@ -15,9 +15,10 @@ from polefuse.archive.store import DamagedFileError, MissingFileError, Store
 from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.errors import InputError
 
-FORMAT_VERSION: Final = 2
-# Format 1 is the same, or else has "sector" in its paths, and lacks episodes, legs and headings.
-_READABLE_VERSIONS: Final = (1, FORMAT_VERSION)
+FORMAT_VERSION: Final = 3
+# A day that was merged in format 2 lacks OBSERVED_COUNT_COLUMNS.
+# Format 1 is like 2, or else has "sector" in its paths, and lacks episodes, legs and headings.
+_READABLE_VERSIONS: Final = (1, 2, FORMAT_VERSION)
 MANIFEST_PATH: Final = "archive.json"
 SUPERSEDED_DIRECTORY: Final = "superseded"
 FRAME_MS: Final = FRAME_PERIOD_NS // MILLISECOND_NS
@@ -51,6 +52,8 @@ TRACK_MEASURES: Final = (
     "length_dm",
     "width_dm",
 )
+# The parts of expected_count in the frames that observe vehicles, and in those that observe all.
+OBSERVED_COUNT_COLUMNS: Final = ("vehicles_observed_count", "all_observed_count")
 _COLUMN_TYPES: Final = {
     "tracks": {"intersection": pa.int32(), "id": pa.int64(), "frame": pa.int64()}
     | {"class": pa.dictionary(pa.int32(), pa.string())}
@@ -68,7 +71,8 @@ _COLUMN_TYPES: Final = {
     "episodes": {"intersection": pa.int32(), "frame": pa.int64(), "kind": pa.string()}
     | {"severity": pa.float32(), "probability": pa.float32(), "is_conflict": pa.bool_()},
     "episode_totals": {"intersection": pa.int32(), "kind": pa.string()}
-    | {"conflict_count": pa.int32(), "expected_count": pa.float64(), "max_severity": pa.float32()},
+    | {"conflict_count": pa.int32(), "expected_count": pa.float64(), "max_severity": pa.float32()}
+    | dict.fromkeys(OBSERVED_COUNT_COLUMNS, pa.float64()),
     "coverage": {"intersection": pa.int32(), "start_time": _TIME, "stop_time": _TIME}
     | {"state": pa.string(), "observes_vehicles": pa.bool_(), "observes_pedestrians": pa.bool_()},
     "intersections": {"intersection": pa.int32(), "revision": pa.int64(), "name": pa.string()}

@@ -125,14 +125,14 @@ class ShardFollower:
         self._live_frame, self._hole_search_s = writer.next_frame, time.monotonic()
         log_info("shard_resumed", shard=writer.shard.id, frame=writer.next_frame)
 
-    async def _archive_minute(self, frames: range) -> None:
+    async def _archive_minute(self, frames: range, is_revision: bool = False) -> None:
         """Read frames, and archive the next minute. If its analysis fails, leave it pending."""
         writer, period, minute = self.writer, self.writer.period, self.writer.next_frame
         events = await self._reader.read_frames(frames, lambda: writer.period != period)
         if events is None:
             return
         try:
-            await self._call_in_thread(writer.write_minute, frames, events)
+            await self._call_in_thread(writer.write_minute, frames, events, is_revision)
         except StoreError:
             raise
         except Exception as error:
@@ -158,19 +158,23 @@ class ShardFollower:
         await self._call_in_thread(require_site, writer.store, self._site.topology.first_frame)
         first_frame = max(await self._reader.find_oldest_frame(), writer.period.start)
         holes = await self._call_in_thread(writer.list_holes, range(first_frame, self._live_frame))
-        minutes = set[int]()
+        minutes, margins = set[int](), set[int]()
         for hole in holes:
             try:
-                minutes.update(await self._reader.list_served_minutes(hole))
+                minutes.update(served_minutes := await self._reader.list_served_minutes(hole))
+                margins.update(writer.list_margin_minutes(hole, served_minutes))
             except SITE_ERRORS as error:
                 self._retrier.record_error(shard, error)
                 minutes.add(hole.start - hole.start % MINUTE_FRAMES)
         self._pending_minutes = minutes
+        # A road user at a hole's edge was counted from a cut track. Only the hole survives a kill
+        # as a record of that, so it is filled last.
+        margins = {item for item in margins - minutes if first_frame <= item < self._live_frame}
         try:
-            for minute in sorted(minutes):
+            for minute in [*sorted(margins), *sorted(minutes)]:
                 log_info("filling_hole", shard=shard, start_ms=minute * FRAME_MS)
                 try:
-                    await self._archive_minute(writer.seek_minute(minute))
+                    await self._archive_minute(writer.seek_minute(minute), minute in margins)
                 except SITE_ERRORS as error:
                     self._retrier.record_error(shard, error)
                     await self._reader.refresh_shard()

@@ -35,6 +35,10 @@ class MissingFileError(DamagedFileError):
     """A file of the archive does not exist."""
 
 
+class MissingColumnError(DamagedFileError):
+    """A file of the archive lacks a column, as one of an earlier format may."""
+
+
 def encode_table(table: Any, **options: Any) -> Any:
     """Return a buffer with table as Parquet. options are those of pq.write_table."""
     sink = pa.BufferOutputStream()
@@ -151,7 +155,8 @@ class Store:
         except (OSError, ValueError, KeyError, pa.ArrowException) as error:
             cause = str(error).strip().partition("\n")[0]
             name = self.describe_path(self._resolve_path(path))
-            raise DamagedFileError(f"{name} is damaged: {cause}") from None
+            error_type = MissingColumnError if isinstance(error, KeyError) else DamagedFileError
+            raise error_type(f"{name} is damaged: {cause}") from None
         return table
 
     def _write_file(self, path: str, content: Any, previous: bytes | None) -> bool:

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, Final
 
 import numpy as np
@@ -14,12 +14,17 @@ from polefuse.archive.layout import CONFLICT_MEASURES, FRAME_MS, SCHEMAS, TRACK_
 from polefuse.archive.leg_history import LegHistory
 from polefuse.client.connection import HistoryGap
 from polefuse.constants import CLASS_NAMES, MILLISECOND_NS
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.results.batches import OutcomeBatch
 from polefuse.results.coverage import ALL_USERS_MASK, PEDESTRIAN_BIT, PROVISIONAL_BIT, VEHICLE_BIT
 from polefuse.results.row_types import Rows
 from polefuse.results.tables import AbstainReason, HazardKind
 from polefuse.studies.conflicts import LISTED_PROBABILITY, find_conflicts
+from polefuse.studies.crossing_areas import (
+    AREA_RADIUS_M,
+    CENTRE_HALF_WIDTH_M,
+    tabulate_crossing_areas,
+)
 from polefuse.studies.movements import NO_MAP, Maps, list_movements
 from polefuse.studies.tracks import Tracks
 from polefuse.studies.trajectories import Trajectories
@@ -29,8 +34,6 @@ _KIND_NAMES: Final = np.array([kind.name.lower() for kind in HazardKind])
 _STATE_NAMES: Final = np.array(
     ["result", *(reason.name.lower() for reason in list(AbstainReason)[1:])]
 )
-# Road users of each kind count as observed unless part of this square around the centre is not.
-_HALF_WIDTHS_M: Final = ((VEHICLE_BIT, 8), (PEDESTRIAN_BIT, 15))
 _MEASURE_DECIMALS: Final = 2
 _SAME_CONFLICT_FRAMES: Final = 15
 
@@ -83,10 +86,9 @@ def _get_ids(
     return np.asarray(trajectories.samples["id"][users["start"] + frames - users["first_frame"]])
 
 
-def build_passage_table(
+def _build_passage_rows(
     trajectories: Trajectories, maps: Maps, history: LegHistory, frames: range
 ) -> Any:
-    """Return each vehicle's movement and each crossing of a crosswalk in frames."""
     movements = list_movements(trajectories, maps, history, frames)
     users = trajectories.road_users[[item.road_user for item in movements]]
     movement_frames = np.array([item.frame for item in movements], np.int64)
@@ -101,6 +103,23 @@ def build_passage_table(
         "exit_heading_deg": [item.exit_heading_deg for item in movements],
     }
     return _build_table("passages", columns)
+
+
+def build_passage_table(
+    parts: Iterable[tuple[Trajectories, NDArray[np.int64]]],
+    maps: Maps,
+    history: LegHistory,
+    frames: range,
+) -> Any:
+    """Return each vehicle's movement and each crossing of a crosswalk in frames.
+
+    parts has trajectories, each with the intersections to count by them.
+    """
+    tables = []
+    for trajectories, ids in parts:
+        table = _build_passage_rows(trajectories, maps, history, frames)
+        tables.append(table.filter(np.isin(table["intersection"], ids)))
+    return pa.concat_tables(tables).sort_by([("time", "ascending"), ("intersection", "ascending")])
 
 
 def _select_conflicts(rows: list[dict[str, Any]], maps: Maps) -> list[int]:
@@ -156,9 +175,24 @@ def build_conflict_tables(
     }
 
 
+@internal_kernel
+def _find_edge(coordinate_m: int) -> int:
+    return min(max(coordinate_m + AREA_RADIUS_M, 0), 2 * AREA_RADIUS_M)
+
+
+@internal_kernel
+def _count_cells(sums: NDArray[np.int32], row: Any) -> int:
+    """Return the cells of a summed-area table of tabulate_crossing_areas in a rectangle."""
+    west, south = _find_edge(row["west_m"]), _find_edge(row["south_m"])
+    east, north = _find_edge(row["east_m"]), _find_edge(row["north_m"])
+    return int(sums[east, north] - sums[west, north] - sums[east, south] + sums[west, south])
+
+
 @kernel
-def _find_observed_users(results: Rows, rectangles: Rows) -> NDArray[np.int64]:
-    """Return the user mask of what each result observes at the centre of its intersection."""
+def _find_observed_users(
+    results: Rows, rectangles: Rows, areas: NDArray[np.int32], area_indices: NDArray[np.int64]
+) -> NDArray[np.int64]:
+    """Return the user mask of what each result observes. area_indices is by result."""
     masks, start = np.full(len(results), ALL_USERS_MASK), 0
     for index, result in enumerate(results):
         is_incomplete = result["incomplete_flag"] == 1
@@ -168,22 +202,31 @@ def _find_observed_users(results: Rows, rectangles: Rows) -> NDArray[np.int64]:
         for row in rectangles[start : start + result["rectangle_count"]]:
             if is_incomplete or not row["user_mask"] & PROVISIONAL_BIT:
                 distance_m = max(row["west_m"], row["south_m"], -row["east_m"], -row["north_m"])
-                for bit, half_width_m in _HALF_WIDTHS_M:
-                    masks[index] &= ~(row["user_mask"] & bit * (distance_m < half_width_m))
+                if distance_m < CENTRE_HALF_WIDTH_M:
+                    masks[index] &= ~(row["user_mask"] & VEHICLE_BIT)
+                if _count_cells(areas[area_indices[index]], row):
+                    masks[index] &= ~(row["user_mask"] & PEDESTRIAN_BIT)
         start += result["rectangle_count"]
     return masks
 
 
 def build_coverage_table(
-    batch: OutcomeBatch, gaps: Sequence[HistoryGap], intersections: Sequence[int], frames: range
+    batch: OutcomeBatch,
+    gaps: Sequence[HistoryGap],
+    intersections: Sequence[int],
+    maps: Maps,
+    history: LegHistory,
+    frames: range,
 ) -> Any:
     """Return the periods into which frames divide. Each gap has a row for all of intersections."""
     start, stop = np.searchsorted(batch.frames, [frames.start, frames.stop])
     order = start + np.argsort(batch.results["intersection"][start:stop], kind="stable")
     ids, row_frames = batch.results["intersection"][order], batch.frames[order]
+    keys, indices = np.unique(batch.results["intersection"], return_inverse=True)
+    areas = tabulate_crossing_areas(keys.tolist(), maps, history)
     reasons, masks = (
         batch.results["abstain_reason"][order],
-        _find_observed_users(batch.results, batch.rectangles)[order],
+        _find_observed_users(batch.results, batch.rectangles, areas, indices)[order],
     )
     steps = np.diff([ids, row_frames - np.arange(len(order)), reasons, masks]).any(0)
     firsts = np.flatnonzero(np.append(True, steps)[: len(order)])

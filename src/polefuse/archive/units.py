@@ -21,6 +21,7 @@ from polefuse.archive.layout import (
     DAY_FRAMES,
     FRAME_MS,
     MINUTE_FRAMES,
+    OBSERVED_COUNT_COLUMNS,
     QUARTER_FRAMES,
     SCHEMAS,
     UNIT_TABLES,
@@ -30,6 +31,7 @@ from polefuse.archive.leg_history import build_leg_table
 from polefuse.archive.store import DamagedFileError, MissingFileError, Store, encode_table
 
 FrameMask = NDArray[np.bool_]  # by frame of a unit
+INTERSECTION_STRIDE: Final = 2**38  # exceeds every frame; times any ID, it is below 2**63
 GAP_STATES: Final = ("expired", "lost")
 # Delta coding suits tracks, and leaves little for a compressor to find.
 _TRACK_FILE_OPTIONS: Final = {
@@ -61,15 +63,34 @@ def sum_volumes(table: Any, aggregation: tuple[Any, str], unit: Unit) -> Any:
     return pa.table([starts, *sums.columns], SCHEMAS["counts"].names)
 
 
-def sum_episodes(episodes: Any) -> Any:
+def mark_observed_rows(coverage: Any) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return the rows of coverage that observe vehicles, and those that observe all road users."""
+    has_vehicles = get_array(coverage, "observes_vehicles")
+    return has_vehicles, has_vehicles & get_array(coverage, "observes_pedestrians")
+
+
+def sum_episodes(episodes: Any, coverage: Any) -> Any:
     """Return the rows of episode_totals. max_severity is that of the listed conflicts, or 0."""
-    keys, is_conflict = ["intersection", "kind"], episodes["is_conflict"]
+
+    def build_keys(table: Any, name: str) -> NDArray[np.int64]:
+        """The intersections follow each other on one axis."""
+        offsets = get_array(table, "intersection").astype(np.int64) * INTERSECTION_STRIDE
+        return np.asarray(offsets + get_array(table, name))
+
+    keys, is_conflict = build_keys(episodes, "frame"), episodes["is_conflict"]
+    # Observed periods do not overlap. An empty one precedes them, so that each key follows one.
+    coverage = coverage.filter(coverage["observes_vehicles"])
+    order = np.argsort(starts := build_keys(coverage, "start_time"), kind="stable")
+    rows = np.searchsorted(starts[order], keys, "right")
     severities = pc.if_else(is_conflict, episodes["severity"], pa.scalar(0, pa.float32()))
-    sums = (
-        episodes.append_column("listed_severity", severities)
-        .group_by(keys, use_threads=False)
-        .aggregate([("is_conflict", "sum"), ("probability", "sum"), ("listed_severity", "max")])
-    )
+    episodes = episodes.append_column("listed_severity", severities)
+    for name, is_observed in zip(OBSERVED_COUNT_COLUMNS, mark_observed_rows(coverage), strict=True):
+        stops = np.append(0, (build_keys(coverage, "stop_time") * is_observed)[order])
+        weights = get_array(episodes, "probability") * (keys < stops[rows])
+        episodes = episodes.append_column(name, pa.array(weights))
+    aggregations = [("is_conflict", "sum"), ("probability", "sum"), ("listed_severity", "max")]
+    aggregations += ((name, "sum") for name in OBSERVED_COUNT_COLUMNS)
+    sums = episodes.group_by(["intersection", "kind"], use_threads=False).aggregate(aggregations)
     return sums.rename_columns(SCHEMAS["episode_totals"].names).cast(SCHEMAS["episode_totals"])
 
 
@@ -108,7 +129,9 @@ def _derive_table(store: Store, unit: Unit, name: str) -> Any:
         values = {"probability": pa.scalar(1, pa.float32()), "is_conflict": pa.scalar(True)}
     for column, value in values.items():
         table = table.append_column(column, pa.repeat(value, len(table)))
-    return sum_episodes(table) if name == "episode_totals" else table
+    if name == "episode_totals":
+        return sum_episodes(table, read_unit_table(store, unit, "coverage"))
+    return table
 
 
 def read_unit_table(
@@ -260,11 +283,16 @@ def _write_sums(store: Store, quarter: Unit) -> None:
 
 
 def write_unit(
-    store: Store, unit: Unit, tables: Mapping[str, Any], keeps_frames: bool = False
+    store: Store,
+    unit: Unit,
+    tables: Mapping[str, Any],
+    keeps_frames: bool = False,
+    is_revision: bool = False,
 ) -> None:
     """Add tables, which are those that a minute has, to a minute or a quarter hour.
 
-    With keeps_frames, the rows of the frames that a whole unit already has stay as they are.
+    With keeps_frames, the rows of the frames that a whole unit already has stay as they are. With
+    is_revision, they are replaced even if tables add no frame.
     Raise DamagedFileError if a damaged file has frames that tables lack.
     """
     is_owned, is_gap = mark_frames(tables["coverage"], unit)
@@ -272,7 +300,7 @@ def write_unit(
         has_outcome, has_gap = mark_frames(coverage, unit)
         is_new = ~has_outcome & (is_owned | (is_gap & ~has_gap))
         if is_whole(store, unit):
-            if not is_new.any():
+            if not (is_new.any() or is_revision):
                 return
             is_owned &= ~(has_outcome & keeps_frames)
         if (has_outcome & ~is_owned).any():

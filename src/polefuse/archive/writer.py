@@ -7,14 +7,15 @@ write only adds frames. So any process can repeat any minute, and the only state
 import contextlib
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any, Final
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from polefuse.archive.compaction import compact_shard
+from polefuse.archive.compaction import compact_shard, upgrade_day
+from polefuse.archive.earlier_tracks import iterate_extended_trajectories
 from polefuse.archive.holes import HoleFinder, list_unit_holes
 from polefuse.archive.layout import (
     DAY_FRAMES,
@@ -49,7 +50,7 @@ from polefuse.errors import InputError
 from polefuse.results.batches import decode_batch
 from polefuse.results.row_types import ROW_DTYPES, OutcomeRows
 from polefuse.results.rows import encode_rows
-from polefuse.studies.movements import Maps
+from polefuse.studies.movements import Maps, list_truncated_intersections
 from polefuse.studies.tracks import build_tracks
 from polefuse.studies.trajectories import build_trajectories
 
@@ -68,8 +69,9 @@ def compile_archive_kernels() -> None:
     batch = decode_batch([(0, encode_rows(rows))], has_tokens=False)
     tracks = build_tracks(batch)
     build_track_table(tracks, range(0))
-    build_coverage_table(batch, [], [], range(0))
-    build_passage_table(trajectories := build_trajectories(tracks), {}, {}, range(0))
+    build_coverage_table(batch, [], [], {}, {}, range(0))
+    list_truncated_intersections(trajectories := build_trajectories(tracks), {}, range(0), 0)
+    build_passage_table([(trajectories, tracks.intersections)], {}, {}, range(0))
     build_conflict_tables(batch, trajectories, {}, range(0))
 
 
@@ -176,7 +178,7 @@ class ShardWriter:
             described_ids.add(key)
 
     def describe_archived_intersections(self) -> None:
-        """Name those whose file is missing. Each call checks some more days, newest first."""
+        """Name those whose file is missing, and upgrade days. Each call checks some more days."""
         store, shard, units = self.store, self.shard.id, list[Unit]()
         if (dates := self._undescribed_dates) is None:
             dates, units = list_dates(store), list_minutes(store, shard)
@@ -189,6 +191,8 @@ class ShardWriter:
             for unit in units:
                 if (coverage := read_coverage(store, unit)) is not None:
                     self._describe_intersections(coverage, described_ids)
+        for day in (unit for unit in units if unit.frame_count == DAY_FRAMES):
+            upgrade_day(store, day)
         self._undescribed_dates = dates[:-_DESCRIBED_DAY_COUNT]
 
     def free_old_tracks(self) -> bool:
@@ -245,8 +249,28 @@ class ShardWriter:
             self._advance_to(frame)
         return self.seek_minute(self.next_frame)
 
-    def write_minute(self, missing_frames: range, events: Sequence[HistoryEvent]) -> None:
-        """Archive the next minute, or a quarter hour of a gap. events cover missing_frames."""
+    def list_margin_minutes(self, hole: range, filled_minutes: Collection[int]) -> list[int]:
+        """Return the minutes beside hole whose analysis reads frames of filled_minutes in it."""
+        edges = (hole.start, hole.start - LOOKAHEAD_FRAMES), (hole[-1], hole[-1] + LOOKBACK_FRAMES)
+        pairs = ([frame - frame % MINUTE_FRAMES for frame in pair] for pair in edges)
+        return [outer for inner, outer in pairs if inner in filled_minutes and outer != inner]
+
+    def _has_lost_frames(self, gaps: Sequence[HistoryGap], frames: range) -> bool:
+        """Return whether the archive has outcomes of frames that lie in gaps."""
+        parts = (
+            range(max(gap.first_frame, frames.start), min(gap.stop_frame, frames.stop))
+            for gap in gaps
+        )
+        finder = HoleFinder(self.store, self.shard.id)
+        return any(finder.list_holes(part) != [part] for part in parts if part)
+
+    def write_minute(
+        self, missing_frames: range, events: Sequence[HistoryEvent], is_revision: bool = False
+    ) -> None:
+        """Archive the next minute, or a quarter hour of a gap. events cover missing_frames.
+
+        With is_revision, replace the minute's rows unless its earlier analysis had more frames.
+        """
         first_frame = self.next_frame - LOOKBACK_FRAMES
         outcomes = [item for item in self._outcomes if item[0] >= first_frame]
         outcomes += (event for event in events if not isinstance(event, HistoryGap))
@@ -268,22 +292,26 @@ class ShardWriter:
         # Each form of the objects takes about 1 MB per intersection, so only two exist at a time.
         tracks, batch = build_tracks(batch), batch._replace(objects=batch.objects[:0].copy())
         intersections = [item.id for item in self.shard.intersections]
-        coverage = build_coverage_table(batch, gaps, intersections, frames)
-        if unit != quarter:
-            self._write_tracks(unit, build_track_table(tracks, frames), coverage)
-        trajectories = build_trajectories(tracks)
-        del tracks
         if (history := self._leg_histories.get(unit.first_frame)) is None:
             history = read_leg_history(self.store, unit)
+        coverage = build_coverage_table(batch, gaps, intersections, self._maps, history, frames)
+        if unit != quarter:
+            self._write_tracks(unit, build_track_table(tracks, frames), coverage)
+        trajectories, window = build_trajectories(tracks), range(first_frame, missing_frames.stop)
+        parts = iterate_extended_trajectories(
+            self.store, unit, tracks, trajectories, self._maps, window
+        )
+        del tracks
         tables = {
-            "passages": build_passage_table(trajectories, self._maps, history, frames),
+            "passages": build_passage_table(parts, self._maps, history, frames),
             **build_conflict_tables(batch, trajectories, self._maps, frames),
             "coverage": coverage,
         }
         self._describe_intersections(coverage, set(intersections))
         # The minutes of a complete quarter hour may be deleted at any time.
         is_merged = read_coverage(self.store, quarter) is not None
-        write_unit(self.store, quarter if is_merged else unit, tables)
+        is_revision = is_revision and not self._has_lost_frames(gaps, window)
+        write_unit(self.store, quarter if is_merged else unit, tables, is_revision=is_revision)
         if unit.first_frame == self._written_stop:
             previous = Unit(unit.first_frame - MINUTE_FRAMES, MINUTE_FRAMES, unit.shard)
             paths = (

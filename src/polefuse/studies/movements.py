@@ -8,7 +8,9 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 import shapely
+from numpy.typing import NDArray
 
+from polefuse.constants import CYCLIST, PEDESTRIAN
 from polefuse.maps.geometry import Approach, Crosswalk, IntersectionMap, name_side
 from polefuse.results.row_types import Rows
 from polefuse.studies.legs import (
@@ -24,6 +26,7 @@ from polefuse.studies.passages import (
     COUNTING_LINE,
     estimate_grid_angles,
     find_crossings,
+    find_truncated_users,
     find_vehicle_passages,
 )
 from polefuse.studies.trajectories import Trajectories
@@ -35,6 +38,9 @@ _MAX_APPROACH_SKEW_DEG: Final = 30
 # Without a map, a crosswalk may lie anywhere from 4 to 20 m along each leg.
 _CROSSWALK_DISTANCE_M, _CROSSWALK_HALF_WIDTH_M = 12.0, 8.0
 _CROSSWALK_MARGIN_M: Final = 2.0
+# A crosswalk is at most this many times as wide as its street. Below that, the traffic decides.
+_MAX_WIDTH_RATIO: Final = 3.0
+_FLOW_STRIDE, _FLOW_HALF_SHARE, _MIN_FLOW_M_S = 3, 0.35, 0.6
 
 
 class Movement(NamedTuple):
@@ -94,10 +100,30 @@ def _name_passages(
         yield Movement(frame, user, leg, name, entry_deg, exit_deg)
 
 
-def _locate_middle(crosswalk: Crosswalk) -> tuple[float, float, float, float]:
-    """Return the fields of COUNTING_LINE after the first. The longer sides run across the road."""
+def _measure_flow(trajectories: Trajectories, key: int, centre: complex, sides: Any) -> float:
+    """Return a positive value if the road runs along the second of a crosswalk's two sides.
+
+    Within the crosswalk, vehicles move along the road, and pedestrians across it.
+    """
+    users = trajectories.road_users[trajectories.road_users["intersection"] == key]
+    rows = users["start"][0] + np.arange(0, users["frame_count"].sum(), _FLOW_STRIDE)
+    samples = trajectories.samples.take(rows)
+    classes = users["class_index"][np.searchsorted(users["start"], rows, "right") - 1]
+    shares = ((samples["x_m"] + 1j * samples["y_m"] - centre) / sides[:, None]).real
+    velocities = (samples["vx_m_s"] + 1j * samples["vy_m_s"]) * abs(sides[1]) / sides[1]
+    flows = (abs(velocities.real) - abs(velocities.imag)) * np.where(classes == PEDESTRIAN, -1, 1)
+    is_evidence = (abs(shares).max(0) < _FLOW_HALF_SHARE) & (abs(velocities) > _MIN_FLOW_M_S)
+    return float(flows[is_evidence & (classes != CYCLIST)].sum())
+
+
+def _locate_middle(
+    crosswalk: Crosswalk, trajectories: Trajectories, key: int
+) -> tuple[float, float, float, float]:
+    """Return the fields of COUNTING_LINE after the first, for a crosswalk of intersection key."""
     corners = shapely.get_coordinates(shapely.oriented_envelope(crosswalk.polygon))[:4] @ [1, 1j]
-    centre, width = corners.mean(), min(np.diff(corners[:3]), key=abs)
+    centre, sides = corners.mean(), np.array(sorted(np.diff(corners[:3]), key=abs))
+    is_ambiguous = abs(sides[1]) < _MAX_WIDTH_RATIO * abs(sides[0])
+    width = sides[int(is_ambiguous and _measure_flow(trajectories, key, centre, sides) > 0)]
     return centre.real, centre.imag, cmath.phase(width), abs(width) / 2 + _CROSSWALK_MARGIN_M
 
 
@@ -110,7 +136,7 @@ def _list_crosswalks(trajectories: Trajectories, maps: Maps) -> tuple[list[str],
         crosswalks = maps.get(key, NO_MAP).crosswalks
         for crosswalk in crosswalks:
             names.append(crosswalk.name)
-            lines.append((key, *_locate_middle(crosswalk)))
+            lines.append((key, *_locate_middle(crosswalk, trajectories, key)))
         for index, name in enumerate(() if crosswalks else _SIDE_NAMES):
             centre = cmath.rect(_CROSSWALK_DISTANCE_M, grid_rad + index * math.pi / 2)
             names.append(name)
@@ -118,6 +144,17 @@ def _list_crosswalks(trajectories: Trajectories, maps: Maps) -> tuple[list[str],
                 (key, centre.real, centre.imag, cmath.phase(centre), _CROSSWALK_HALF_WIDTH_M)
             )
     return names, np.array(lines, COUNTING_LINE)
+
+
+def list_truncated_intersections(
+    trajectories: Trajectories, maps: Maps, frames: range, counted_frame: int
+) -> NDArray[np.int64]:
+    """Return the sorted IDs whose counts from counted_frame on need tracks from before frames."""
+    _, lines = _list_crosswalks(trajectories, maps)
+    is_truncated = find_truncated_users(
+        trajectories, lines, frames.start, frames.stop, counted_frame
+    )
+    return np.unique(trajectories.road_users["intersection"][is_truncated])
 
 
 def _select_counted(rows: Rows, trajectories: Trajectories, maps: Maps, frames: range) -> Rows:

@@ -1,17 +1,19 @@
 """Finds each vehicle's passage through an intersection, and each crossing of a crosswalk.
 
-A passage depends only on the seconds around it, so overlapping periods agree on its frame.
+Periods that include the start of a passage agree on its frame. find_truncated_users says where a
+period starts too late for that.
 """
 
 import math
 from typing import Any, Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.constants import PEDESTRIAN
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.row_types import Rows
-from polefuse.studies.trajectories import Trajectories
+from polefuse.studies.trajectories import MAX_GAP_FRAMES, Trajectories
 
 # The directions are those of travel, and x_m and y_m give the point of entry. sample is the index
 # in Trajectories.samples of the closest approach to the centre, or of the step across a line.
@@ -38,6 +40,8 @@ _CHORD_M, _CONFIRMING_COSINE = 4.0, math.cos(math.radians(45))
 _DUPLICATE_FRAMES: Final = 30
 # A pedestrian has crossed once they have been this far from the line on both sides.
 _CROSSING_DISTANCE_M: Final = 2.5
+# A vehicle that has come this much closer to the centre has shown its leg.
+_FULL_APPROACH_M: Final = 8.0
 
 
 @internal_kernel
@@ -75,15 +79,21 @@ def _find_closest_sample(samples: Rows, start: int, last: int) -> int:
 
 
 @internal_kernel
-def _find_completion(samples: Rows, closest: int, last: int) -> int:
-    """Return the first sample after closest that shows the departure, or else last.
+def _is_departing(sample: Any, closest_radius_m: float) -> bool:
+    """Return whether sample moves outwards, far enough beyond the closest approach."""
+    radius_m = _get_radius(sample)
+    return bool(
+        radius_m > max(closest_radius_m, _CENTRE_RADIUS_M) + _MIN_DEPARTURE_M
+        and sample["x_m"] * sample["vx_m_s"] + sample["y_m"] * sample["vy_m_s"]
+        > _MIN_DIRECTION_SPEED_M_S * radius_m
+    )
 
-    A period that starts anywhere within _CENTRE_RADIUS_M finds the same one. A period that starts
-    during a later wait sees no approach, so the passage must not be dated after that wait.
-    """
-    min_radius_m = max(_get_radius(samples[closest]), _CENTRE_RADIUS_M) + _MIN_DEPARTURE_M
+
+@internal_kernel
+def _find_completion(samples: Rows, closest: int, last: int) -> int:
+    """Return the first sample after closest that shows the departure, or else last."""
     for index in range(closest, last):
-        if _get_radius(samples[index]) > min_radius_m:
+        if _is_departing(samples[index], _get_radius(samples[closest])):
             return index
     return last
 
@@ -203,6 +213,61 @@ def find_crossings(trajectories: Trajectories, lines: Rows) -> Rows:
         row = crossings[index]
         row["road_user"], row["frame"], row["sample"], row["line"] = item
     return crossings
+
+
+@internal_kernel
+def _leaves_without_approach(samples: Rows, first_index: int, has_ended: bool) -> bool:
+    """Return whether a vehicle may complete, from first_index on, a passage begun before samples.
+
+    has_ended says that samples end before their period does.
+    """
+    last, is_moving = 0, False
+    while last < len(samples) - 1 and _get_radius(samples[last]) <= _OUTER_RADIUS_M:
+        last += 1
+        is_moving |= last >= first_index and _is_departing(samples[last], 0.0)
+    closest = samples[_find_closest_sample(samples, 0, last)]
+    has_left = last >= first_index and (has_ended or last < len(samples) - 1)
+    is_near = _get_radius(samples[0]) - _get_radius(closest) < _FULL_APPROACH_M
+    return last > 0 and is_near and (is_moving or has_left)
+
+
+@internal_kernel
+def _leaves_line(samples: Rows, first_index: int, line: Any) -> bool:
+    """Return whether a pedestrian starts on line, and first leaves it from first_index on."""
+    cosine, sine = math.cos(line["direction_rad"]), math.sin(line["direction_rad"])
+    for index in range(len(samples)):
+        x_m, y_m = samples[index]["x_m"] - line["x_m"], samples[index]["y_m"] - line["y_m"]
+        if not index and abs(x_m * cosine + y_m * sine) > line["half_length_m"] + _CHORD_M:
+            return False
+        if abs(y_m * cosine - x_m * sine) > _CROSSING_DISTANCE_M:
+            return index >= first_index
+    return False
+
+
+@kernel
+def find_truncated_users(
+    trajectories: Trajectories, lines: Rows, start_frame: int, stop_frame: int, counted_frame: int
+) -> NDArray[np.bool_]:
+    """Return by road user whether counting it from counted_frame on needs earlier samples.
+
+    trajectories cover start_frame to stop_frame. lines are sorted by intersection.
+    """
+    is_truncated = np.zeros(len(trajectories.road_users), np.bool_)
+    keys = lines["intersection"].copy()
+    for index, user in enumerate(trajectories.road_users):
+        if user["first_frame"] > start_frame + MAX_GAP_FRAMES:
+            continue
+        samples = trajectories.samples[user["start"] : user["start"] + user["frame_count"]]
+        first_index = counted_frame - user["first_frame"]
+        if user["class_index"] != PEDESTRIAN:
+            has_ended = user["first_frame"] + user["frame_count"] < stop_frame
+            is_truncated[index] = _leaves_without_approach(samples, first_index, has_ended)
+            continue
+        for line in lines[np.searchsorted(keys, user["intersection"]) :]:
+            if line["intersection"] != user["intersection"]:
+                break
+            is_truncated[index] |= _leaves_line(samples, first_index, line)
+    return is_truncated
 
 
 @kernel

@@ -1,5 +1,6 @@
 """Regroups the objects of consecutive frames by intersection and ID."""
 
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -21,6 +22,35 @@ class Tracks(NamedTuple):
     offsets: NDArray[np.int64]  # [track + 1]
     frames: NDArray[np.int64]  # [row]
     objects: Rows  # [row], of OBJECT_ROW
+
+
+class TrackRows(NamedTuple):
+    """Objects that are not grouped into tracks."""
+
+    intersections: NDArray[np.int64]  # [row]
+    frames: NDArray[np.int64]  # [row]
+    objects: Rows  # [row], of OBJECT_ROW
+
+
+def select_rows(tracks: Tracks, intersections: NDArray[np.int64]) -> TrackRows:
+    """Return the objects of the non-empty intersections."""
+    starts, stops = (
+        tracks.offsets[np.searchsorted(tracks.intersections, keys)]
+        for keys in (intersections, intersections + 1)
+    )
+    rows = np.concatenate([np.arange(*pair) for pair in zip(starts, stops, strict=True)])
+    keys = intersections.repeat(stops - starts)
+    return TrackRows(keys, tracks.frames[rows], tracks.objects.take(rows))
+
+
+def group_rows(parts: Sequence[TrackRows]) -> Tracks:
+    """Return the objects of parts as tracks. An object's frames must ascend through parts."""
+    intersections, frames, objects = map(np.concatenate, zip(*parts, strict=True))
+    keys = intersections << 32 | objects["id"]
+    order = np.argsort(keys, kind="stable")
+    firsts = np.flatnonzero(np.diff(keys[order], prepend=-1))
+    offsets = np.append(firsts, len(order))
+    return Tracks(intersections[order[firsts]], offsets, frames[order], objects.take(order))
 
 
 @internal_kernel

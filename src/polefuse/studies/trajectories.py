@@ -41,7 +41,7 @@ _MIN_SCORE_PERMILLE, _CONFIDENT_SCORE_PERMILLE = 250, 500
 _MIN_CONFIDENT_COUNT: Final = 3
 # A pedestrian may instead have this many objects with _MIN_SCORE_PERMILLE.
 _MIN_FAINT_COUNT: Final = 10
-_MAX_GAP_FRAMES: Final = 30
+MAX_GAP_FRAMES: Final = 30
 _MAX_OVERLAP_FRAMES: Final = 10
 # The error that is allowed in the position at which a fragment continues another.
 _LINK_DISTANCE_M: Final = 2.5
@@ -112,7 +112,7 @@ def _list_links(tracks: Tracks, fragments: Rows) -> list[tuple[float, int, int]]
                 break
             gap = first_frames[later] - last_frames[earlier]
             if (
-                -_MAX_OVERLAP_FRAMES <= gap <= _MAX_GAP_FRAMES
+                -_MAX_OVERLAP_FRAMES <= gap <= MAX_GAP_FRAMES
                 and first_frames[later] > first_frames[earlier]
                 and last_frames[later] > last_frames[earlier]
             ):
