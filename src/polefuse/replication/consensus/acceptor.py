@@ -1,9 +1,11 @@
 """The Paxos acceptor of all registers of one sector."""
 
+from collections.abc import Iterable
 from typing import Final
 
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.consensus.learner import Learner
+from polefuse.replication.consensus.vote_list import Vote, VoteList
 from polefuse.replication.consensus.vote_writer import VoteWriter
 from polefuse.replication.consensus.voters import UNFENCED_WEIGHT, Voters, compute_vote_weight
 from polefuse.replication.invariants import fail_invariant
@@ -38,16 +40,14 @@ _MAX_PROMISE_COUNT: Final = 128
 _MAX_HELD_VOTE_COUNT: Final = 64
 # By this age, the live stream has passed a paused frame.
 _PAUSED_VOTE_DELAY_NS: Final = 2 * ROUND_TIMEOUT_NS
-# The start, the stop and the ballot of a record, and the record.
-_Vote = tuple[int, int, Ballot, PromiseRecord | AcceptRecord]
 
 
-def _build_vote(record: PromiseRecord | AcceptRecord) -> _Vote:
+def _build_vote(record: PromiseRecord | AcceptRecord) -> Vote:
     frames = record.span if isinstance(record, AcceptRecord) else record
     return frames.start, frames.stop, record.ballot, record
 
 
-def _get_ballot(vote: _Vote) -> Ballot:
+def _get_ballot(vote: Vote) -> Ballot:
     return vote[2]
 
 
@@ -73,9 +73,8 @@ class Acceptor:
         self._writer = writer
         self._losses = losses
         self._overloads = overloads
-        self._votes: list[_Vote] = []
+        self._votes = VoteList()
         self._held_records: dict[tuple[int, int], AcceptRecord] = {}  # unwritten votes, by frames
-        self._vote_stop = 0  # No vote covers this frame or a later one.
         self._sealed_frame: int | None = None
         self._sealed_members: tuple[int, ...] = ()
 
@@ -92,7 +91,8 @@ class Acceptor:
 
     def list_records(self) -> list[LogRecord]:
         """Return the records from which load_record rebuilds this state, but for held votes."""
-        records: list[LogRecord] = [vote[3] for vote in self._votes if not self._is_held(vote)]
+        votes = self._votes.items
+        records: list[LogRecord] = [vote[3] for vote in votes if not self._is_held(vote)]
         if (sealed_frame := self.get_sealed_frame()) is not None:
             records.append(SealRecord(sealed_frame, self._sealed_members))
         return records
@@ -101,24 +101,25 @@ class Acceptor:
         """Return the accepted values of single frames, by descending ballot."""
         return [
             record.span
-            for start, stop, _, record in sorted(self._votes, key=_get_ballot, reverse=True)
+            for start, stop, _, record in sorted(self._votes.items, key=_get_ballot, reverse=True)
             if stop == start + 1 and isinstance(record, AcceptRecord)
         ]
 
     def list_needed_proofs(self) -> list[AcceptRecord]:
         """Return the proofs of the frames that are unknown or stored as lost."""
         known, lost = self._learner.known, self._learner.lost
+        first_frame = min([known.find_absent(self._votes.first_frame), *lost.bounds[:1]])
         return [
             record
-            for start, stop, _, record in self._votes
+            for start, stop, _, record in self._votes.list_tail(first_frame)
             if isinstance(record, AcceptRecord) and record.has_proven_result
             if not known.covers(start, stop) or lost.overlaps(start, stop)
         ]
 
     def has_accepted(self, span: Span) -> bool:
         """Return whether the newest vote on the single frame of span is written, with its value."""
-        if span.start < self._vote_stop and span.stop == span.start + 1:
-            for vote in reversed(self._votes):
+        if span.stop == span.start + 1:
+            for vote in reversed(self._votes.list_tail(span.start)):
                 if vote[0] == span.start and isinstance(record := vote[3], AcceptRecord):
                     return record.span == span and not self._is_held(vote)
         return False
@@ -159,7 +160,7 @@ class Acceptor:
         if self._admit_vote(node, vote, message) and self._can_write:
             accepted = [
                 record
-                for old_start, old_stop, _, record in self._votes
+                for old_start, old_stop, _, record in self._votes.list_tail(start)
                 if old_start < stop and start < old_stop and isinstance(record, AcceptRecord)
             ]
             weight = compute_vote_weight(start, self._fence.frame)
@@ -212,10 +213,9 @@ class Acceptor:
         has_capacity = self._can_write or len(self._held_records) < _MAX_HELD_VOTE_COUNT
         if is_admitted := has_capacity and self._admit_vote(self._membership.node, vote, message):
             # A checkpoint still needs the written records that the held one supersedes.
-            votes = self._votes if span.start < self._vote_stop else ()
-            written = [old for old in votes if _supersedes(vote, old)]
-            self._add_vote(vote)
-            self._votes[-1:-1] = [old for old in written if not self._is_held(old)]
+            votes = self._votes.list_tail(span.start)
+            written = [old for old in votes if _supersedes(vote, old) and not self._is_held(old)]
+            self._add_vote(vote, written)
             self._held_records[vote[:2]] = record
         return is_admitted
 
@@ -229,7 +229,7 @@ class Acceptor:
         if not self._can_write or (is_stored and not learner.lost.overlaps(span.start, span.stop)):
             return False
         ballot, ballots = proof.ballot, tuple[Ballot, ...]()
-        for *_, old in self._votes:
+        for *_, old in self._votes.list_tail(span.start):
             if isinstance(old, AcceptRecord) and old.span == span:
                 ballot, ballots = max(ballot, old.ballot), old.list_witnessed_ballots()
         record = AcceptRecord(ballot, span, ballots, is_proven=True)
@@ -264,15 +264,16 @@ class Acceptor:
     def prune_votes(self) -> None:
         """Drop the votes on stored frames, and bound the promises that a long outage leaves."""
         stored = self._learner.stored
-        self._votes = [
+        votes = [
             vote
-            for vote in self._votes
+            for vote in self._votes.items
             if not stored.covers(*vote[:2]) or self._is_recoverable(vote[3])
         ]
+        self._votes = VoteList(votes)
         self._held_records = {
             key: record for key, record in self._held_records.items() if not stored.covers(*key)
         }
-        promises = [record for *_, record in self._votes if isinstance(record, PromiseRecord)]
+        promises = [record for *_, record in votes if isinstance(record, PromiseRecord)]
         if len(promises) > _MAX_PROMISE_COUNT:
             # Promising more frames at a higher ballot is always safe.
             oldest = sorted(promises, key=lambda vote: vote.stop)[: -_MAX_PROMISE_COUNT // 2]
@@ -289,14 +290,14 @@ class Acceptor:
             and not message.sealed_groups
             and self._membership.node in self._membership.epochs.get_members(span.start)
         )
-        for *_, record in self._votes if span.start < self._vote_stop else ():
+        for _, _, _, record in self._votes.list_tail(span.start):
             if isinstance(record, AcceptRecord) and record.span == span:
                 ballots, is_proven = record.list_witnessed_ballots(), is_proven or record.is_proven
         if is_witness and message.ballot not in ballots:
             ballots = (*ballots, message.ballot)
         return AcceptRecord(message.ballot, span, ballots, is_proven)
 
-    def _is_held(self, vote: _Vote) -> bool:
+    def _is_held(self, vote: Vote) -> bool:
         return vote[3] is self._held_records.get(vote[:2])
 
     def _is_recoverable(self, record: PromiseRecord | AcceptRecord) -> bool:
@@ -306,7 +307,7 @@ class Acceptor:
             and record.has_proven_result
         )
 
-    def _admit_vote(self, node: int, vote: _Vote, request: Prepare | Accept) -> bool:
+    def _admit_vote(self, node: int, vote: Vote, request: Prepare | Accept) -> bool:
         """Return whether to cast vote. If not, tell node about a decision or a higher ballot."""
         learner = self._learner
         start, stop, ballot, _ = vote
@@ -316,10 +317,10 @@ class Acceptor:
             if node != self._membership.node:
                 learner.send_spans((node,), spans, start < self._timeline.get_first_live_frame())
             return False
-        for old_start, old_stop, old_ballot, _ in self._votes if start < self._vote_stop else ():
+        for old_start, old_stop, old_ballot, _ in self._votes.list_tail(start):
             if start < old_stop and old_start < stop and old_ballot > ballot:
                 # A range may overlap many promises, which would each cost one more round.
-                number = max(item.number for _, _, item, _ in self._votes)
+                number = max(item.number for _, _, item, _ in self._votes.items)
                 self._outbox.send_message((node,), Reject(ballot, start, number))
                 return False
         # Only the local proposer knows that it must not get a new value. An uncertain frame gets
@@ -354,30 +355,31 @@ class Acceptor:
         sealed_frame = self.get_sealed_frame()
         return sealed_frame is not None and frame >= sealed_frame + EPOCH_LEAD_FRAMES
 
-    def _cast_vote(self, nodes: tuple[int, ...], vote: _Vote, reply: Message) -> None:
+    def _cast_vote(self, nodes: tuple[int, ...], vote: Vote, reply: Message) -> None:
         start, stop, ballot, record = vote
         if self._learner.stored.overlaps(start, stop):
             fail_invariant(f"{ballot} gets a vote on frame {start}, which could be decided twice")
         is_held = bool(self._held_records) and record == self._held_records.get(vote[:2])
-        if start < self._vote_stop and vote in self._votes and not is_held:
+        if vote in self._votes.list_tail(start) and not is_held:
             self._writer.write_vote([], nodes, reply)
         else:
             self._add_vote(vote)
             self._writer.write_vote([record], nodes, reply)
 
-    def _add_vote(self, vote: _Vote) -> None:
+    def _add_vote(self, vote: Vote, kept_votes: Iterable[Vote] = ()) -> None:
+        """Add vote, and drop those that it supersedes, except for kept_votes."""
         start, stop, _, _ = vote
-        if start < self._vote_stop:
-            if any(_conflicts(vote, old) for old in self._votes):
+        votes = []
+        for old in self._votes.list_tail(start):
+            if _conflicts(vote, old):
                 fail_invariant(f"{vote[2]} proposes two values for frame {start}")
-            self._votes = [old for old in self._votes if not _supersedes(vote, old)]
-        self._votes.append(vote)
-        if stop > self._vote_stop:
-            self._vote_stop = stop
+            if not _supersedes(vote, old):
+                votes.append(old)
+        self._votes.replace_tail(start, (*votes, *kept_votes, vote))
         self._fence.observe_frame(stop - 1)
 
 
-def _conflicts(new: _Vote, old: _Vote) -> bool:
+def _conflicts(new: Vote, old: Vote) -> bool:
     (start, stop, ballot, record), (old_start, old_stop, old_ballot, old_record) = new, old
     return (
         ballot == old_ballot
@@ -396,7 +398,7 @@ def _may_replace(record: PromiseRecord | AcceptRecord, old_record: AcceptRecord)
     )
 
 
-def _supersedes(new: _Vote, old: _Vote) -> bool:
+def _supersedes(new: Vote, old: Vote) -> bool:
     (start, stop, ballot, record), (old_start, old_stop, old_ballot, old_record) = new, old
     return (
         start <= old_start

@@ -9,10 +9,12 @@ from pathlib import Path
 from typing import Final
 
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
+from polefuse.replication.limits import NEVER_NS
 
 # In a line "cpuN user nice system idle iowait irq softirq steal ..." of /proc/stat.
 _STEAL_PATTERN: Final = rb"cpu(?:%b) (?:\d+ ){7}(\d+)"
 _MAX_STAT_BYTES: Final = 64 << 10  # The lines of the cores come first.
+MAX_STEAL_AGE_NS: Final = FRAME_PERIOD_NS // 2
 
 
 class CoreWaitMeter:
@@ -27,13 +29,12 @@ class CoreWaitMeter:
         self._stat_descriptor = os.open(proc_directory / "stat", os.O_RDONLY)
         self._steal_pattern = re.compile(_STEAL_PATTERN % "|".join(map(str, cores)).encode())
         self._ticks_per_second = os.sysconf("SC_CLK_TCK") * len(cores)
-        self._steal_ns = self._steal_deadline_ns = 0
+        self._steal_ns, self._steal_read_ns = 0, -NEVER_NS
 
-    def read_total_ns(self, now_ns: int) -> int:
-        """Return the total wait so far. Its steal time is at most half a frame period old."""
-        if now_ns >= self._steal_deadline_ns:
-            self._steal_ns = self._read_steal_ns()
-            self._steal_deadline_ns = now_ns + FRAME_PERIOD_NS // 2
+    def read_total_ns(self, now_ns: int, max_steal_age_ns: int = MAX_STEAL_AGE_NS) -> int:
+        """Return the total wait so far. Its steal time, which is slow to read, may be cached."""
+        if now_ns >= self._steal_read_ns + max_steal_age_ns:
+            self._steal_ns, self._steal_read_ns = self._read_steal_ns(), now_ns
         return self._steal_ns + int(os.pread(self._schedstat_descriptor, 128, 0).split()[1])
 
     def _read_steal_ns(self) -> int:

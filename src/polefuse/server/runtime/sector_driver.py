@@ -32,7 +32,7 @@ from polefuse.server.disk.disk_queue import DiskQueue
 from polefuse.server.history.jobs import ReplicaFiles
 from polefuse.server.network.peer_links import PeerLinks
 from polefuse.server.network.pole_socket import PoleSocket
-from polefuse.server.runtime.core_wait import get_core_wait_meter
+from polefuse.server.runtime.core_wait import MAX_STEAL_AGE_NS, get_core_wait_meter
 from polefuse.server.runtime.heap import start_population
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.rate_meter import RateMeter
@@ -387,10 +387,14 @@ class SectorDriver:
             self._replica.get_collection(decision.frame),
         )
         self._trace.record_vote_write(self._disk.take_vote_write_ns(end_ns - offset_ns))
+        latency_ns = end_ns - decision.frame * FRAME_PERIOD_NS - self._sector.phase_ns
         if meter := get_core_wait_meter():
-            self._trace.record_core_wait(end_ns, meter.read_total_ns(end_ns - offset_ns))
+            # A prompt frame takes the steal time that the load meter reads once per frame period.
+            max_age_ns = 2 * FRAME_PERIOD_NS if latency_ns < FRAME_PERIOD_NS else MAX_STEAL_AGE_NS
+            total_ns = meter.read_total_ns(end_ns - offset_ns, max_age_ns)
+            self._trace.record_core_wait(end_ns, total_ns)
         self._trace.record_publication(decision, collection, self._step_ns + offset_ns, end_ns)
-        latency_s = (end_ns - decision.frame * FRAME_PERIOD_NS - self._sector.phase_ns) / SECOND_NS
+        latency_s = latency_ns / SECOND_NS
         self._latency_counts[bisect.bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
         self._latency_sum_s += latency_s
         self._outcome_bytes += len(decision.outcome)
