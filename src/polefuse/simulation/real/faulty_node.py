@@ -16,7 +16,6 @@ from random import Random
 from polefuse.codec.bundle import load_bundle
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import SECOND_NS
-from polefuse.native.calls import cache_result_types
 from polefuse.server.runtime.compilation import warm_up_node
 from polefuse.server.runtime.environment import NodeEnvironment
 from polefuse.server.runtime.supervisor import run_node
@@ -80,7 +79,7 @@ class FaultyEnvironment(NodeEnvironment):
 
 def _run_faulty_node(directory: ClusterDirectory) -> None:
     site = SiteDirectory(directory.site_path).load_site()
-    cache_result_types()  # The call in run_node comes after the first kernel.
+
     warm_up_node(load_bundle(site.bundle), site.policy)
     if not (line := sys.stdin.readline()):
         return
