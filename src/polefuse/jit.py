@@ -86,10 +86,10 @@ def _hash_sources(source_path: str) -> str:
     return digest.hexdigest()[:16]
 
 
-def _compile_function(function: Function, inline: str) -> Function:
+def _compile_function(function: Function, **options: Any) -> Function:
     # The machine code contains callees and constants from other files, which the hash covers.
     source_hash = _hash_sources(function.__code__.co_filename)
-    options = {"nogil": True, "inline": inline, "pipeline_class": KernelCompiler}
+    options |= {"nogil": True, "pipeline_class": KernelCompiler}
     dispatcher = numba.njit(**options, **_OPTIONS)(function)
     cache = dispatcher._cache = KernelCache(function, _CACHE_DIRECTORY / source_hash)
     load_or_compile, context = dispatcher.compile, dispatcher.targetctx
@@ -118,6 +118,14 @@ def kernel(function: Function) -> Function:
 def inline_kernel(function: Function) -> Function:
     """Compile function like kernel, and inline it into the kernels that call it."""
     return _compile_function(function, inline="always")
+
+
+def nonallocating_kernel(function: Function) -> Function:
+    """Compile function like kernel. It can neither allocate nor return an array.
+
+    It counts no references, which saves an allocation per argument and atomic updates per slice.
+    """
+    return _compile_function(function, inline="never", _nrt=False)
 
 
 def internal_kernel(function: Function) -> Function:

@@ -7,10 +7,34 @@ caller into which it inlines the function.
 from typing import Any, Final
 
 import llvmlite.binding as llvm
+from llvmlite import ir
+from numba.core import cgutils
 from numba.core.codegen import JITCodeLibrary
 from numba.core.compiler import Compiler
+from numba.core.pythonapi import PythonAPI
 
 _ENVIRONMENT_PREFIX: Final = "_ZN08NumbaEnv"
+_emit_unpickling: Final = PythonAPI.unserialize
+
+
+def _emit_cached_unpickling(api: Any, pickled: Any) -> Any:
+    """Like _emit_unpickling, but keep the object in a static variable after the first call.
+
+    Numba calls a Python function to look up the class of every array that a kernel returns.
+    """
+    if not isinstance(pickled, ir.GlobalVariable):
+        return _emit_unpickling(api, pickled)
+    builder, name = api.builder, f"{pickled.name}.object"
+    if (variable := builder.module.globals.get(name)) is None:
+        variable = cgutils.add_global_variable(builder.module, api.pyobj, name)
+        variable.linkage, variable.initializer = "internal", api.get_null_object()
+    with cgutils.if_unlikely(builder, cgutils.is_null(builder, builder.load(variable))):
+        builder.store(_emit_unpickling(api, pickled), variable)
+    api.incref(builder.load(variable))  # It ignores the null pointer of a failure.
+    return builder.load(variable)
+
+
+PythonAPI.unserialize = _emit_cached_unpickling
 
 
 class _KernelLibrary(JITCodeLibrary):  # type: ignore[misc]

@@ -142,12 +142,10 @@ def run_process(arguments, environment=os.environ):
 def _preload_package():
     import polefuse.cli
     from polefuse.codec.bundle import load_bundle
-    from polefuse.native.calls import cache_result_types
     from polefuse.server.runtime.compilation import load_node_kernels
 
     for module in pkgutil.iter_modules(polefuse.cli.__path__, "polefuse.cli."):
         importlib.import_module(module.name)
-    cache_result_types()
     load_node_kernels(load_bundle("compact"), "marginal", report_progress=lambda _: None)
     gc.freeze()
 

@@ -1,12 +1,10 @@
-"""Calls from kernels to C functions, and back into Python."""
+"""Calls from kernels to C functions."""
 
 import ctypes
-import functools
 from typing import Any
 
 import llvmlite.binding
 from numba import types
-from numba.core import serialize
 from numba.extending import intrinsic
 
 
@@ -29,8 +27,3 @@ def load_pointer(typing_context: Any, address: Any) -> Any:
         return builder.load(builder.inttoptr(arguments[0], arguments[0].type.as_pointer()))
 
     return types.intp(types.intp), emit_load
-
-
-def cache_result_types() -> None:
-    """Spare kernels a Python call for each array that they return. Call it before any kernel."""
-    serialize._numba_unpickle = functools.cache(serialize._numba_unpickle)

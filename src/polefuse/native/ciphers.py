@@ -21,7 +21,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM, AESGCM
 from numpy.typing import NDArray
 
-from polefuse.jit import inline_kernel, internal_kernel, kernel
+from polefuse.jit import inline_kernel, internal_kernel, nonallocating_kernel
 from polefuse.native.calls import declare_function, load_pointer
 from polefuse.wire.crypto import FULL_TAG_BYTES, NONCE_BYTES
 from polefuse.wire.sizes import UPLOAD_TAG_BYTES
@@ -146,7 +146,7 @@ def _start_message(handle: int, nonce: int) -> bool:
     return bool(_initialize(load_pointer(handle), 0, 0, key, nonce, _KEEP_DIRECTION) == 1)
 
 
-@kernel
+@nonallocating_kernel
 def decrypt_ccm(
     handle: int,
     nonce: Bytes,
@@ -182,7 +182,7 @@ def decrypt_ccm(
     return is_authentic
 
 
-@kernel
+@nonallocating_kernel
 def encrypt_ccm(
     handle: int, nonce: Bytes, header: Bytes, body: Bytes, sealed: Bytes, scratch: Bytes
 ) -> None:
@@ -203,7 +203,7 @@ def encrypt_ccm(
         raise OSError("AES-CCM encryption failed")
 
 
-@kernel
+@nonallocating_kernel
 def apply_ctr(
     handle: int, counter_block: Bytes, data: Bytes, output: Bytes, scratch: Bytes
 ) -> None:
@@ -218,7 +218,7 @@ def apply_ctr(
         raise OSError("AES-CTR encryption failed")
 
 
-@kernel
+@nonallocating_kernel
 def _run_gcm(handle: int, sealed: Bytes, header_bytes: int, scratch: Bytes, encrypts: bool) -> bool:
     header, body = sealed.ctypes.data, sealed[header_bytes:].ctypes.data
     nonce, count = sealed[header_bytes - NONCE_BYTES :].ctypes.data, scratch.ctypes.data

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import inline_kernel, nonallocating_kernel
 from polefuse.native.ciphers import (
     COUNTER_BLOCK_BYTES,
     FIRST_COUNTER,
@@ -22,6 +22,8 @@ from polefuse.wire.sizes import UPLOAD_HEADER_BYTES, UPLOAD_TAG_LENGTHS
 
 NONCE_PREFIX_BYTES: Final = NONCE_BYTES - UPLOAD_HEADER_BYTES
 _DESTINATION_END: Final = NONCE_BYTES + 2
+_CONTEXT_BYTES: Final = NONCE_BYTES + 8
+BUFFER_BYTES: Final = _CONTEXT_BYTES + COUNTER_BLOCK_BYTES + MAX_DATAGRAM_WIRE_BYTES
 # The context (the nonce, the destination and a C int), scratch space, and the output.
 Buffers = tuple[Bytes, Bytes, Bytes]
 
@@ -49,14 +51,21 @@ class BootCiphers:
 
 
 @inline_kernel
+def prepare_buffers(space: Bytes) -> tuple[Bytes, Bytes]:
+    """Return the first two of Buffers, within the BUFFER_BYTES of space."""
+    context, scratch = space[:_CONTEXT_BYTES], space[_CONTEXT_BYTES:BUFFER_BYTES]
+    for index in range(COUNTER_BLOCK_BYTES):
+        scratch[index] = FIRST_COUNTER * (index == COUNTER_BLOCK_BYTES - 1)
+    return context, scratch
+
+
+@inline_kernel
 def allocate_buffers() -> tuple[Bytes, Bytes]:
     """Return the first two of Buffers."""
-    scratch = np.empty(COUNTER_BLOCK_BYTES + MAX_DATAGRAM_WIRE_BYTES, np.uint8)
-    scratch[:COUNTER_BLOCK_BYTES], scratch[COUNTER_BLOCK_BYTES - 1] = 0, FIRST_COUNTER
-    return np.empty(NONCE_BYTES + 8, np.uint8), scratch
+    return prepare_buffers(np.empty(BUFFER_BYTES, np.uint8))
 
 
-@kernel
+@nonallocating_kernel
 def write_context(context: Bytes, frame: int, datagram: Bytes, node: int) -> None:
     """Write the nonce of datagram, an upload of frame, and its destination node."""
     for index in range(NONCE_PREFIX_BYTES):
@@ -78,7 +87,7 @@ def _apply_mask(mask_cipher: int, tag_bytes: int, sealed: Bytes, buffers: Buffer
     return output[: len(body) + copy_bytes(tag, output[len(body) :])]
 
 
-@kernel
+@nonallocating_kernel
 def decrypt_upload(
     cipher: int, mask_cipher: int, tag_bytes: int, sealed: Bytes, buffers: Buffers
 ) -> int:
@@ -92,7 +101,7 @@ def decrypt_upload(
     return (len(sealed) - tag_bytes) * is_valid
 
 
-@kernel
+@nonallocating_kernel
 def encrypt_upload(
     cipher: int, mask_cipher: int, tag_bytes: int, body: Bytes, buffers: Buffers
 ) -> int:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from polefuse.jit import internal_kernel
 from polefuse.results.row_types import Rows
+from polefuse.simd.memory import copy_memory
 
 Text = NDArray[np.uint8]
 Ranges = NDArray[np.int64]  # [chunk, 3]: intersection ID, start and end
@@ -48,15 +49,13 @@ class Chunks(NamedTuple):
 @internal_kernel
 def write_text(buffer: Text, end: int, text: Text) -> int:
     """Append text."""
-    for index in range(len(text)):
-        buffer[np.uint64(end + index)] = text[np.uint64(index)]
-    return end + len(text)
+    return int(copy_memory(text, buffer, end))
 
 
 @internal_kernel
 def write_rows(buffer: Text, end: int, rows: Rows) -> int:
     """Append the bytes of rows."""
-    return write_text(buffer, end, rows.view(np.uint8))
+    return int(copy_memory(rows, buffer, end))
 
 
 @internal_kernel

@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import kernel
+from polefuse.jit import nonallocating_kernel
 from polefuse.sector.datagram_batch import ADDRESS_BYTES, WORD_BYTES, Address
 
 MAX_ADDRESSES_PER_POLE: Final = 4
@@ -25,7 +25,7 @@ def create_address_table(session_count: int) -> NDArray[np.int64]:
     return np.zeros((session_count, MAX_ADDRESSES_PER_POLE, ADDRESS_WORDS + 1), np.int64)
 
 
-@kernel
+@nonallocating_kernel
 def update_entries(
     entries: NDArray[np.int64], address_words: NDArray[np.int64], is_new: bool, may_add: bool
 ) -> None:

@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import inline_kernel, internal_kernel
 from polefuse.wire.body import copy_bytes
 
 # Opaque to the replica. On a real socket, it is a struct sockaddr and the local address's index.
@@ -52,7 +52,7 @@ def compute_entry_bytes(datagram_bytes: int) -> int:
     return ENTRY_HEADER_BYTES + (datagram_bytes + WORD_BYTES - 1) // WORD_BYTES * WORD_BYTES
 
 
-@kernel
+@internal_kernel
 def write_bytes(target: NDArray[np.uint8], start: int, source: NDArray[np.uint8]) -> int:
     """Copy source to start in target, and return the position after it."""
     return start + copy_bytes(source, target[start:])

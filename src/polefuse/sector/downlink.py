@@ -166,12 +166,12 @@ class Downlink:
 
         Each request is served twice, because a pole without a grant cannot ask again.
         """
-        requests = (self._answered_frames | self._request_frames).items()
+        requests = self._answered_frames | self._request_frames
         self._answered_frames, self._request_frames = self._request_frames, {}
         parts: list[_Part] = []
         for window in windows[:-1]:
-            rows = [row for row, frame in requests if frame < window.frames.start]
-            if rows := [row for row in rows if row in window.grants.pole_rows]:
+            rows = requests.keys() & window.grants.pole_rows
+            if rows and (rows := {row for row in rows if requests[row] < window.frames.start}):
                 parts.append((window.frames, window.grants, rows, collection))
         return parts
 

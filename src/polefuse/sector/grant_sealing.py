@@ -1,15 +1,14 @@
 """The compiled loops that gather each pole's grant records into datagrams, and seal those."""
 
-from array import array
-from collections.abc import Container, Iterable
-from itertools import compress
+import struct
+from collections.abc import Container
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import inline_kernel, nonallocating_kernel
 from polefuse.native.ciphers import Bytes, encrypt_gcm
 from polefuse.sector.address_table import (
     ADDRESS_WORDS,
@@ -22,6 +21,7 @@ from polefuse.sector.datagram_batch import (
     write_entry,
 )
 from polefuse.sector.frame_plan import GrantSet
+from polefuse.simd.memory import view_buffer
 from polefuse.wire.crypto import FULL_TAG_BYTES
 from polefuse.wire.downlink import (
     COUNTER_BYTES,
@@ -49,6 +49,7 @@ _MAX_DRAFT_BYTES: Final = DOWNLINK_HEADER_BYTES + MAX_DOWNLINK_BODY_BYTES
 # MessagePack's type bytes.
 _EMPTY_ARRAY, _FULL_ARRAY, _BINARY_8, _BINARY_16 = 0x90, 0x9F, 0xC4, 0xC5
 _EMPTY_BINARY: Final = bytes([_BINARY_8, 0])
+_SCRATCH_BYTES: Final = 4  # of encrypt_gcm, at the end of the batch's buffer
 
 
 @inline_kernel
@@ -62,7 +63,7 @@ def _append_record(draft: np.void, prefix: Bytes, grant: Bytes) -> None:
     draft["length"] = write_bytes(datagram, position + 2 + is_long, grant)
 
 
-@kernel
+@nonallocating_kernel
 def _append_records(
     drafts: NDArray[np.void],
     count: int,
@@ -71,16 +72,16 @@ def _append_records(
     record_prefix: bytes,
     content: bytes,
     table: bytes,
-    grant_count: int,
 ) -> int:
     """Add a record to each row's newest of count drafts, or to a new one; return the new count.
 
-    table holds int64: the pole_rows and the offsets of a GrantSet, then the indices to add.
+    table holds three rows of int64: the pole rows, and their grants' starts and ends in content.
     """
-    prefix, grants = np.frombuffer(record_prefix, np.uint8), np.frombuffer(content, np.uint8)
-    words = np.frombuffer(table, np.int64)
-    for index in words[2 * grant_count + 1 :]:
-        row, start, end = words[index], words[grant_count + index], words[grant_count + index + 1]
+    prefix, grants = view_buffer(record_prefix, np.uint8), view_buffer(content, np.uint8)
+    words = view_buffer(table, np.int64)
+    grant_count = len(words) // 3
+    for index in range(grant_count):
+        row, start, end = words[index], words[grant_count + index], words[2 * grant_count + index]
         if row >= len(targets) or not targets[row]["cipher"]:
             continue
         target, grant = targets[row], grants[start:end]
@@ -101,7 +102,7 @@ def _append_records(
     return count
 
 
-@kernel
+@nonallocating_kernel
 def _seal_drafts(
     drafts: NDArray[np.void],
     count: int,
@@ -110,7 +111,7 @@ def _seal_drafts(
     batch: Bytes,
 ) -> int:
     """Write each draft to batch once per address of its pole, and return the size of batch."""
-    scratch, position = np.empty(4, np.uint8), 0
+    scratch, position = batch[-_SCRATCH_BYTES:], 0
     for index in range(count):
         draft, counter = drafts[index], first_counter + index
         entries = addresses[draft["session_index"]]
@@ -130,9 +131,14 @@ class GrantDrafts:
     """Unsealed grant datagrams: one per boot, or more if its records do not fit."""
 
     def __init__(self) -> None:
-        self._drafts, self._batch = np.empty(0, _DRAFT), np.empty(0, np.uint8)
+        self._allocate_buffers(np.empty(0, _DRAFT))
         self._draft_indices = np.zeros(ROW_MASK + 1, np.int64)  # by pole row; may be stale
         self._count = 0
+
+    def _allocate_buffers(self, drafts: NDArray[np.void]) -> None:
+        batch_bytes = MAX_ADDRESSES_PER_POLE * (drafts.nbytes + len(drafts) * ENTRY_HEADER_BYTES)
+        self._drafts, self._batch = drafts, np.empty(batch_bytes + _SCRATCH_BYTES, np.uint8)
+        self._batch_view = self._batch.data
 
     def add_records(
         self,
@@ -145,24 +151,20 @@ class GrantDrafts:
 
         The ciphers of targets must stay referenced until seal_batch.
         """
-        indices: Iterable[int] = range(len(grants.pole_rows))
+        pole_rows, offsets = grants.pole_rows, grants.offsets
+        starts, ends = offsets[:-1], offsets[1:]
         if rows is not None:
-            indices = compress(indices, map(rows.__contains__, grants.pole_rows))
-        table = array("q", [*grants.pole_rows, *grants.offsets, *indices]).tobytes()
-        if (capacity := self._count + len(grants.pole_rows)) > len(self._drafts):
-            self._drafts = np.concatenate([self._drafts, np.empty(capacity, _DRAFT)], dtype=_DRAFT)
-            batch_bytes = self._drafts.nbytes + len(self._drafts) * ENTRY_HEADER_BYTES
-            self._batch = np.empty(MAX_ADDRESSES_PER_POLE * batch_bytes, np.uint8)
+            indices = [index for index, row in enumerate(pole_rows) if row in rows]
+            pole_rows, starts, ends = (
+                [column[index] for index in indices] for column in (pole_rows, starts, ends)
+            )
+        table = struct.pack(f"{3 * len(pole_rows)}q", *pole_rows, *starts, *ends)
+        if (capacity := self._count + len(pole_rows)) > len(self._drafts):
+            added = np.empty(capacity, _DRAFT)
+            self._allocate_buffers(np.concatenate([self._drafts, added], dtype=_DRAFT))
         prefix = encode_downlink_body(template).removesuffix(_EMPTY_BINARY)
         self._count = _append_records(
-            self._drafts,
-            self._count,
-            self._draft_indices,
-            targets,
-            prefix,
-            grants.content,
-            table,
-            len(grants.pole_rows),
+            self._drafts, self._count, self._draft_indices, targets, prefix, grants.content, table
         )
 
     def seal_batch(self, sealer: DownlinkSealer, addresses: NDArray[np.int64]) -> bytes:
@@ -170,4 +172,4 @@ class GrantDrafts:
         count, self._count = self._count, 0
         first_counter = sealer.reserve_counters(count)
         size = _seal_drafts(self._drafts, count, first_counter, addresses, self._batch)
-        return self._batch.data[:size].tobytes()
+        return self._batch_view[:size].tobytes()

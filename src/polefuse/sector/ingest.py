@@ -3,13 +3,10 @@
 import bisect
 from typing import Final
 
-import numpy as np
-from numpy.typing import NDArray
-
 from polefuse.config.layout import SectorLayout
 from polefuse.sector.collection import FrameCollection
 from polefuse.sector.coverage.declarations import DeclarationTable
-from polefuse.sector.datagram_batch import ENTRY_HEADER_BYTES, Address, unpack_entry
+from polefuse.sector.datagram_batch import Address, unpack_entry
 from polefuse.sector.downlink import Downlink
 from polefuse.sector.relay import RelayMessage
 from polefuse.sector.sessions import SessionTable, is_current_hello
@@ -17,18 +14,13 @@ from polefuse.sector.status import SectorCounters
 from polefuse.sector.upload_opening import (
     DROP_REASONS,
     NEEDS_GRANT,
-    index_batch,
-    open_uploads,
+    BatchOpener,
 )
 from polefuse.storage.values import NO_FRAME
 from polefuse.wire.drops import DropReason
 from polefuse.wire.field_of_view import Fragment, parse_fragment, verify_fragment
 from polefuse.wire.hello import Hello, parse_foreign_hello, parse_hello, verify_hello
-from polefuse.wire.sizes import UPLOAD_HEADER_BYTES
 from polefuse.wire.upload import (
-    NOT_AN_UPLOAD,
-    encode_destination,
-    encode_nonce_prefix,
     resolve_frame,
 )
 
@@ -40,6 +32,8 @@ _MAX_QUEUED_DATAGRAMS_PER_POLE: Final = 64
 # From the second, which takes over a second longer, it verifies no short tag.
 LONG_TAG_GUESS_COUNT: Final = 2**20
 MAX_GUESS_COUNT: Final = 2**22
+# Like the ciphers, it serves all replicas of a process, from one thread.
+_OPENER: Final = BatchOpener()
 
 
 class Ingest:
@@ -70,8 +64,6 @@ class Ingest:
         self._queue: list[bytes] = []  # batches
         self._guess_count = 0
         self._node, self._get_frame = node, layout.get_frame
-        # What follows the prefix of a nonce: space for the header, and the associated data.
-        self._context_suffix = bytes(UPLOAD_HEADER_BYTES) + encode_destination(node)
         self._sessions, self._downlink, self._counters = sessions, downlink, counters
 
     def add_collection(self, collection: FrameCollection) -> None:
@@ -105,36 +97,30 @@ class Ingest:
             return
         current_frame, drop_counts = self._get_frame(time_ns), self._counters.drop_counts
         batch, self._queue = b"".join(self._queue), []
-        entries, count, capacity = self._index_datagrams(batch)
+        capacity = self._batch_capacity
+        count, residues, other_positions = _OPENER.index_batch(batch, capacity)
         self._counters.datagram_count += count
         if count > capacity:
             drop_counts[DropReason.OVERLOAD] += count - capacity
-        positions, residues = entries[:2, :count].tolist()
-        for residue in dict.fromkeys(residues):
-            if residue == NOT_AN_UPLOAD:
-                continue
+        for residue in residues:
             collection = self.collections.get(resolve_frame(residue, current_frame))
-            if collection and collection.is_shed:
-                drop_counts[DropReason.OVERLOAD] += residues.count(residue)
-            elif collection:
-                self._receive_uploads(collection, batch, entries, len(residues), clock_offset_ns)
+            if collection and not collection.is_shed:
+                self._receive_uploads(collection, clock_offset_ns)
             else:
-                drop_counts[DropReason.UNGRANTED] += residues.count(residue)
+                drop_reason = DropReason.OVERLOAD if collection else DropReason.UNGRANTED
+                drop_counts[drop_reason] += _OPENER.count_uploads(residue)
         if self._guess_count >= LONG_TAG_GUESS_COUNT:
             self._downlink.request_long_tags(current_frame)
-        index = -1
-        for _ in range(residues.count(NOT_AN_UPLOAD)):
-            index = residues.index(NOT_AN_UPLOAD, index + 1)
-            datagram, address, monotonic_ns = unpack_entry(batch, positions[index])
+        for position in other_positions:
+            datagram, address, monotonic_ns = unpack_entry(batch, position)
             arrival_ns = monotonic_ns + clock_offset_ns
             if reason := self._receive_hello(arrival_ns, time_ns, datagram, address):
                 drop_counts[reason] += 1
 
     def list_verified_hellos(self, batch: bytes) -> list[tuple[Hello, int]]:
         """Return the authentic hellos in batch with verified clocks, and their monotonic times."""
-        entries, count, _ = self._index_datagrams(batch)
         hellos = []
-        for position in entries[0, :count].tolist():
+        for position in _OPENER.index_batch(batch, self._batch_capacity)[2]:
             datagram, _, monotonic_ns = unpack_entry(batch, position)
             hello = parse_hello(datagram)
             session = hello and hello.is_clock_verified and self._sessions.by_pole.get(hello.pole)
@@ -158,42 +144,28 @@ class Ingest:
             if is_current_hello(hello, self._get_frame(time_ns)):
                 self._sessions.apply_hello(hello)
 
-    def _index_datagrams(self, batch: bytes) -> tuple[NDArray[np.int64], int, int]:
-        """Return the index of batch, its number of datagrams, and the most that an index holds."""
-        capacity = _MAX_QUEUED_DATAGRAMS_PER_POLE * (len(self._sessions.by_pole) or 1)
-        entries = np.empty((4, min(capacity, len(batch) // ENTRY_HEADER_BYTES)), np.int64)
-        return entries, index_batch(batch, entries), capacity
+    @property
+    def _batch_capacity(self) -> int:
+        return _MAX_QUEUED_DATAGRAMS_PER_POLE * (len(self._sessions.by_pole) or 1)
 
-    def _receive_uploads(
-        self,
-        collection: FrameCollection,
-        batch: bytes,
-        entries: NDArray[np.int64],
-        entry_count: int,
-        clock_offset_ns: int,
-    ) -> None:
-        """Log the new, authentic uploads of collection."""
-        buffer = np.empty(len(batch), np.uint8)
-        log_bytes, verdict_count, guess_count = open_uploads(
-            batch,
-            entries,
-            entry_count,
+    def _receive_uploads(self, collection: FrameCollection, clock_offset_ns: int) -> None:
+        """Log the new, authentic uploads of collection in the batch of _OPENER."""
+        log, verdicts, guess_count = _OPENER.open_uploads(
             collection.frame,
             collection.capture_ns - clock_offset_ns,
-            encode_nonce_prefix(collection.frame) + self._context_suffix,
+            self._node,
             self._sessions.get_upload_keys(collection.pole_ids),
             self._sessions.addresses,
             collection.received_masks,
-            buffer,
             MAX_GUESS_COUNT - self._guess_count,
         )
         self._guess_count += guess_count
-        for verdict, row in entries[2:, :verdict_count].T.tolist() if verdict_count else ():
+        for verdict, row in verdicts:
             if verdict == NEEDS_GRANT:
                 self._downlink.request_window(row, collection.frame)
             else:
                 self._counters.drop_counts[DROP_REASONS[verdict]] += 1
-        if log := buffer[:log_bytes].tobytes():
+        if log:
             collection.add_direct_log(log)
 
     def _receive_fragment(self, datagram: bytes, fragment: Fragment) -> DropReason | None:

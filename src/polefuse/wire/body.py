@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import inline_kernel, internal_kernel, kernel
+from polefuse.simd.memory import copy_memory
 from polefuse.wire.index_code import (
     INVALID_CODE,
     MAX_INDEX_CODE_BYTES,
@@ -114,9 +115,7 @@ def _sort_tokens(
 @internal_kernel
 def copy_bytes(source: NDArray[np.uint8], target: NDArray[np.uint8]) -> int:
     """Copy source to the start of target, and return its length."""
-    for position in range(len(source)):
-        target[position] = source[position]
-    return len(source)
+    return int(copy_memory(source, target, 0))
 
 
 @kernel

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import inline_kernel, kernel, nonallocating_kernel
 
 _COUNTS: Final = range(TOKENS_PER_POLE + 1)
 _BINOMIALS: Final = np.array([[math.comb(n, k) for n in _COUNTS] for k in _COUNTS])  # [k, n]
@@ -40,7 +40,7 @@ def write_index_code(indices: NDArray[np.int64], code: NDArray[np.uint8]) -> Non
         rank >>= 8
 
 
-@kernel
+@nonallocating_kernel
 def read_index_code(code: NDArray[np.uint8], indices: NDArray[np.int64]) -> int:
     """Write the ascending indices at the start of code to indices[TOKENS_PER_POLE].
 

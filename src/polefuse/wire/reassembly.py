@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import LATEST_CLOSE_NS
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import inline_kernel, internal_kernel, kernel
 from polefuse.wire.sizes import (
     DATAGRAM_OVERHEAD_BYTES,
     UPLOAD_HEADER_BYTES,
@@ -109,7 +109,7 @@ def write_entry_header(
     entry["offset_ns"], entry["length"] = offset_ns, length
 
 
-@kernel
+@internal_kernel
 def _count_entries(log: NDArray[np.uint8], pole_count: int) -> int:
     """Return the number of entries before the first one that is truncated or out of range."""
     count, position = 0, 0

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES, SECOND_NS
-from polefuse.jit import kernel
+from polefuse.jit import kernel, nonallocating_kernel
 from polefuse.native.calls import declare_function
 from polefuse.sector.datagram_batch import (
     ADDRESS_BYTES,
@@ -34,6 +34,7 @@ from polefuse.server.network.message_vector import (
     bind_datagram_socket,
     call_recvmmsg,
 )
+from polefuse.simd.memory import view_buffer
 
 _DATAGRAMS_PER_CALL: Final = 256
 # Bounds the time that one poll can take under a flood.
@@ -50,7 +51,7 @@ _BATCH_VIEW: Final = _BATCH.data
 _BUFFERS: Final = _MESSAGES.headers, _MESSAGES.metadata, _MESSAGES.slots, _BATCH
 
 
-@kernel
+@nonallocating_kernel
 def _receive_entries(
     descriptor: int,
     local_addresses: NDArray[np.uint32],
@@ -84,7 +85,7 @@ def _receive_entries(
     return position, count < len(headers)
 
 
-@kernel
+@nonallocating_kernel
 def _send_messages(
     descriptor: int,
     local_addresses: NDArray[np.uint32],
@@ -92,7 +93,7 @@ def _send_messages(
     headers: NDArray[np.void],
     iovecs: NDArray[np.void],
 ) -> int:
-    words = np.frombuffer(batch, np.int64)
+    words = view_buffer(batch, np.int64)
     base, count, position = np.int64(words.ctypes.data), 0, 0
     while position < len(batch):
         header, length = headers[count], words[position // WORD_BYTES + LENGTH_WORD]

@@ -31,7 +31,6 @@ from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal, Vote
 from polefuse.errors import InputError
 from polefuse.logs import configure_logging, log_error, log_info
-from polefuse.native.calls import cache_result_types
 from polefuse.server.configuration.maps import MapFiles
 from polefuse.server.configuration.saver import BackgroundSaver
 from polefuse.server.configuration.store import ConfigurationStore
@@ -328,7 +327,6 @@ def run_node(
     for stop_signal in _STOP_SIGNALS:
         signal.signal(stop_signal, lambda *_: sys.exit(0))
     raise_descriptor_limit()
-    cache_result_types()
     host_directory = get_host_directory()
     directory = SiteDirectory(site_directory)
     installed = Configuration(directory.load_site(), directory.load_access())

@@ -13,7 +13,6 @@ from pathlib import Path
 from polefuse.config.site import Sector
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer, RecordWriter
-from polefuse.native.calls import cache_result_types
 from polefuse.simulation.batched.host import run_batched_poles
 from polefuse.simulation.batched.shared_world import (
     TrackedViewRing,
@@ -89,7 +88,6 @@ class LoadGenerator:
             with suppress(OSError):
                 Path("/proc/self/comm").write_text(name)  # as ps and top show it
             sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
-            cache_result_types()
             run()
 
         self._processes.append(self._watchdog.fork_process(name, run_child))
