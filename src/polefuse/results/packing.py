@@ -139,19 +139,17 @@ def _group_tokens(tokens: TokenTable, results: Rows, poles: Rows, rows: Rows) ->
     for result_index in range(len(results)):
         if results[result_index]["abstain_reason"]:
             continue
-        previous_pole, previous_index = -1, 0
-        for index in range(tokens.offsets[result_index], tokens.offsets[result_index + 1]):
-            if tokens.pole_ids[index] != previous_pole:
-                previous_pole, previous_index = tokens.pole_ids[index], 0
-                poles[pole_count]["pole"] = previous_pole
-                poles[pole_count]["token_count"] = 0
-                results[result_index]["pole_count"] += 1
-                pole_count += 1
-            poles[pole_count - 1]["token_count"] += 1
-            rows[row_count]["index_step"] = tokens.indices[index] - previous_index
-            rows[row_count]["rate"] = tokens.rates[index]
-            previous_index = tokens.indices[index]
-            row_count += 1
+        previous_pole, previous_index, first_pole, token_count = -1, 0, pole_count, 0
+        for position in range(tokens.offsets[result_index], tokens.offsets[result_index + 1]):
+            token = np.uint64(position)
+            pole, index = tokens.pole_ids[token], tokens.indices[token]
+            is_same = pole == previous_pole  # A branch on it would be mispredicted.
+            pole_count, token_count = pole_count + (not is_same), token_count * is_same + 1
+            pole_row, row = poles[np.uint64(pole_count - 1)], rows[np.uint64(row_count)]
+            pole_row["pole"], pole_row["token_count"] = pole, token_count
+            row["index_step"], row["rate"] = index - previous_index * is_same, tokens.rates[token]
+            previous_pole, previous_index, row_count = pole, index, row_count + 1
+        results[result_index]["pole_count"] = pole_count - first_pole
     return pole_count, row_count
 
 
@@ -196,10 +194,20 @@ def _copy_rectangles(area: AreaTable, results: Rows, rows: Rows) -> int:
 @kernel
 def _encode_outcome(
     columns: tuple[NDArray[Any], ...],
-    tables: tuple[ObjectTable, HazardTable, TokenTable, ImpairmentTable, AreaTable],
+    fields: tuple[tuple[NDArray[Any], ...], ...],
     words: bytearray,
 ) -> Encoding:
-    """Convert columns and tables to fixed-point rows, and pass those to encode_all_tables."""
+    """Convert columns and tables to fixed-point rows, and pass those to encode_all_tables.
+
+    fields holds the tables as plain tuples, whose types Numba finds faster than named ones.
+    """
+    tables = (
+        ObjectTable(*fields[0]),
+        HazardTable(*fields[1]),
+        TokenTable(*fields[2]),
+        ImpairmentTable(*fields[3]),
+        AreaTable(*fields[4]),
+    )
     intersection_ids, abstain_reasons, evidence_ages_ms, is_incomplete, survey_statuses = columns
     results = np.zeros(len(intersection_ids), RESULT_ROW)
     objects = np.empty(tables[0].offsets[-1], OBJECT_ROW)
@@ -250,7 +258,7 @@ def pack_outcome(outcome: SectorOutcome) -> bytes:
         outcome.is_incomplete,
         outcome.survey_statuses,
     )
-    encoding = _encode_outcome(columns, tables, words)
+    encoding = _encode_outcome(columns, tuple(map(tuple, tables)), words)
     return finish_outcome(outcome.model_hash, outcome.phase_ns, words, encoding)
 
 

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from polefuse.constants import DEADLINE_NS
 from polefuse.sector.frame_plan import FramePlan, GrantSet
 from polefuse.wire.plan import Plan
+from polefuse.wire.reassembly import list_sender_rows
 from polefuse.wire.upload_batch import UploadBatch, parse_upload_log
 
 
@@ -73,7 +74,7 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
     def list_delivered_rows(self, local_node: int, plan: Plan) -> dict[int, NDArray[np.int64]]:
         """Return the pole rows of the uploads that came through each of find_delivering_nodes."""
         rows = {
-            node: parse_upload_log(bytearray(log), 0, plan).arrivals.pole_rows
+            node: list_sender_rows(log, len(plan.byte_limits))
             for node, log in self._relayed_logs.items()
         }
         if self.direct_logs:

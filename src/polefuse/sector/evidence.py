@@ -7,12 +7,13 @@ from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, MILLISECOND_NS, SECOND_NS
-from polefuse.jit import kernel
+from polefuse.jit import kernel, nonallocating_kernel
 from polefuse.planner.value import Records
 from polefuse.results.coverage import ImpairmentReason
 from polefuse.results.tables import UNKNOWN_EVIDENCE_AGE_MS
 from polefuse.sector.coverage.impairments import NOT_IMPAIRED, Reasons
 from polefuse.sector.outcomes import FRAME_PERIOD_MS, DecidedOutcomes
+from polefuse.sector.sensor_monitor import SensorMonitor, add_sample
 from polefuse.wire.reassembly import find_repeating_poles
 from polefuse.wire.upload_batch import UploadBatch
 from polefuse.wire.view_code import (
@@ -60,22 +61,29 @@ class Evidence(NamedTuple):
     reasons: Reasons  # [pole], from its own newest report
 
 
-@kernel
+@nonallocating_kernel
 def _record_reports(
     reports: Records,
     frame: int,
     has_body: NDArray[np.bool_],
     view_codes: NDArray[np.uint8],
     is_partly_blind: NDArray[np.bool_],
-) -> NDArray[np.float32]:
-    ages_s = np.zeros(len(reports), np.float32)
+    ages_s: NDArray[np.float32],
+    samples: Records,
+) -> bool:
+    """Update reports, ages_s and a SensorMonitor's samples. Return whether any is partly blind."""
+    has_fault = False
     for pole, report in enumerate(reports):
+        ages_s[pole] = 0
         if has_body[pole]:
             report.state, age_ns, report.is_truncated = decode_view_code(int(view_codes[pole]))
             report.frame, ages_s[pole] = frame, age_ns / SECOND_NS
             count = _FAULT_UPLOAD_COUNT if is_partly_blind[pole] else report.fault_upload_count - 1
             report.fault_upload_count = report.is_truncated * max(count, 0)
-    return ages_s
+            if report.state <= _NO_NEW_IMAGE:
+                add_sample(samples[pole], frame, report.state == _NEW_IMAGE, ages_s[pole])
+        has_fault |= report.fault_upload_count > 0
+    return has_fault
 
 
 @kernel
@@ -85,10 +93,11 @@ def _collect_evidence(
     lost_frame_mask: int,
     ages_s: NDArray[np.float32],
     pole_weights: NDArray[np.float32],
+    is_duplicate: NDArray[np.bool_],
     intersection_rows: NDArray[np.int64],
     intersection_count: int,
-) -> Evidence:
-    """Return the evidence in reports, with the ages of this frame's images alone.
+) -> tuple[Evidence, int]:
+    """Return the evidence in reports, with the ages of this frame's images alone, and the highest.
 
     frames holds the current frame, the newest decided one, and the newest whose uploads reports
     lacks. Bit n of lost_frame_mask is set if another proposal was decided n frames ago.
@@ -100,7 +109,7 @@ def _collect_evidence(
         np.full(len(reports), NOT_IMPAIRED, np.uint8),
     )
     for pole, row in enumerate(intersection_rows):
-        report = reports[pole]
+        report, weight = reports[pole], pole_weights[pole] * (not is_duplicate[pole])
         if report.frame > foreign_frame:
             if report.state > _NO_NEW_IMAGE:
                 evidence.reasons[pole] = _BLIND
@@ -109,8 +118,8 @@ def _collect_evidence(
             elif report.is_truncated and frame - report.frame < _TRUNCATION_FRAMES:
                 evidence.reasons[pole] = _TRUNCATED
         has_repeated = report.repeat_frame > max(report.frame, frame - EVIDENCE_WINDOW_FRAMES)
-        evidence.is_missing[row] &= not (has_repeated and pole_weights[pole] > 0)
-        if pole_weights[pole] == 0 or report.state > _NO_NEW_IMAGE:
+        evidence.is_missing[row] &= not (has_repeated and weight > 0)
+        if weight == 0 or report.state > _NO_NEW_IMAGE:
             continue
         if report.frame == frame:
             evidence.is_missing[row] = False
@@ -120,7 +129,10 @@ def _collect_evidence(
             evidence.is_missing[row] &= bool(is_lost)
         if report.frame == frame and report.state == _NEW_IMAGE:
             evidence.ages_ms[row] = min(evidence.ages_ms[row], round(1000 * ages_s[pole]))
-    return evidence
+    max_age_ms = 0
+    for age_ms in evidence.ages_ms:
+        max_age_ms = max(max_age_ms, age_ms)
+    return evidence, max_age_ms
 
 
 class ViewReports:
@@ -129,24 +141,30 @@ class ViewReports:
     Attributes:
         ages_s: [pole], the age of its newest image in the newest frame; 0 if that frame has none.
         is_duplicate: [pole], two agents use its key, and nothing shows which is on the pole.
+        upload_frames: [pole], the frame of its newest upload.
     """
 
     def __init__(self, layout: SectorLayout, outcomes: DecidedOutcomes) -> None:
         self.ages_s = np.zeros(layout.pole_count, np.float32)
         self.is_duplicate = np.zeros(layout.pole_count, np.bool_)
         self._layout, self._outcomes = layout, outcomes
+        self._duplicate_ids: list[int] = []
         self._reports = np.zeros(layout.pole_count, _REPORT)
         self._foreign_frame = 0
+        self.upload_frames = self._reports["frame"]
+        self.sensor_monitor = SensorMonitor(layout.pole_count)
 
-    def record_uploads(self, frame: int, uploads: UploadBatch) -> None:
-        """Read the view codes of the uploads that arrived before frame closed."""
-        self.ages_s = _record_reports(
-            self._reports, frame, uploads.has_body, uploads.view_codes, uploads.is_partly_blind
-        )
+    def record_uploads(self, frame: int, uploads: UploadBatch) -> bool:
+        """Read the uploads that arrived before frame closed; return whether any is partly blind."""
+        codes = uploads.has_body, uploads.view_codes, uploads.is_partly_blind
+        samples = self.sensor_monitor.samples
+        return _record_reports(self._reports, frame, *codes, self.ages_s, samples)
 
     def set_duplicate_poles(self, pole_ids: list[int]) -> None:
         """Set is_duplicate for pole_ids, and clear it for the other poles."""
-        self.is_duplicate[:] = np.isin(self._layout.pole_ids, pole_ids) if pole_ids else False
+        if pole_ids != self._duplicate_ids:
+            self._duplicate_ids = pole_ids
+            self.is_duplicate[:] = np.isin(self._layout.pole_ids, pole_ids)
 
     def inherit_reasons(self, reasons: Reasons) -> None:
         """Continue from the newest decided result, which another replica has fused."""
@@ -209,17 +227,21 @@ class ViewReports:
         up to _MAX_AGE_MS, if an upload within the window says that a pole has no newer one.
         """
         layout, outcomes = self._layout, self._outcomes
-        distances = (frame - item for item in outcomes.foreign_frames)
-        evidence = _collect_evidence(
+        lost_frame_mask = 0
+        for foreign_frame in outcomes.foreign_frames:
+            if 0 < frame - foreign_frame < EVIDENCE_WINDOW_FRAMES:
+                lost_frame_mask |= 1 << frame - foreign_frame
+        evidence, max_age_ms = _collect_evidence(
             self._reports,
             (frame, outcomes.newest_frame, self._foreign_frame),
-            sum(1 << item for item in distances if 0 < item < EVIDENCE_WINDOW_FRAMES),
+            lost_frame_mask,
             self.ages_s,
-            pole_weights * ~self.is_duplicate,
+            pole_weights,
+            self.is_duplicate,
             layout.pole_intersection_rows,
             layout.intersection_count,
         )
-        if max(evidence.ages_ms.tolist()) < FRAME_PERIOD_MS:  # No decided frame has a newer image.
+        if max_age_ms < FRAME_PERIOD_MS:  # No decided frame has a newer image.
             return evidence
         ages_ms = outcomes.compute_evidence_ages_ms(frame, layout.intersection_ids)
         is_newer = (evidence.ages_ms < ages_ms) | (ages_ms == UNKNOWN_EVIDENCE_AGE_MS)

@@ -44,7 +44,6 @@ from polefuse.sector.layout_changes import (
     limit_scores,
 )
 from polefuse.sector.outcomes import DecidedOutcomes
-from polefuse.sector.sensor_monitor import SensorMonitor
 from polefuse.sector.status import SectorCounters
 from polefuse.sector.traffic import TrafficMeter
 from polefuse.wire.drops import DropReason
@@ -58,7 +57,6 @@ _MAX_PLANNER_IDLE_FRAMES: Final = FRAMES_PER_SECOND
 _LATE_FRAME_COUNT: Final = 5
 # After this many frames without an upload, a frame has one batch instead of ten.
 _MAX_POLLED_QUIET_FRAMES: Final = FRAMES_PER_SECOND
-_NO_BUNDLE_TAG: Final = -1
 
 
 @kernel
@@ -93,14 +91,13 @@ class SectorPipeline:
     ) -> None:
         self.layout = layout
         self.pole_ids: list[int] = layout.pole_ids.tolist()
-        self.upload_frames = np.zeros(layout.pole_count, np.int64)  # of each pole's newest
         # Such a pole belongs to another intersection by now, so its uploads are ignored.
         self.is_departed = np.zeros(layout.pole_count, np.bool_)
         self.fusion = SectorFusion(layout, bundle)
         # The layout and the fusion that this pipeline replaces, until its first frame is fused.
         self.predecessor: tuple[SectorLayout, SectorFusion] | None = None
         self.views = ViewReports(layout, outcomes)
-        self._sensor_monitor = SensorMonitor(layout.pole_count)
+        self.upload_frames = self.views.upload_frames
         self.coverage_maps = CoverageMaps(layout)
         self._impairments = ImpairmentMonitor(layout.pole_count)
         self._recovery = PoleRecovery(layout, bool(bundle.sensor_parameters))
@@ -144,7 +141,7 @@ class SectorPipeline:
 
     def describe_weak_sensors(self) -> dict[int, str]:
         """Return, by pole ID, the sensor requirements that each pole misses."""
-        texts = self._sensor_monitor.describe_shortfalls(*self.fusion.measure_sensor_errors())
+        texts = self.views.sensor_monitor.describe_shortfalls(*self.fusion.measure_sensor_errors())
         return {self.pole_ids[row]: text for row, text in texts.items()}
 
     def needs_decision(self, collection: FrameCollection, plan: Plan) -> bool:
@@ -176,16 +173,10 @@ class SectorPipeline:
         if self._is_idle:
             return self._skip_fusion(frame, plan, reason)
         uploads, measurements = self._bundles.decode_uploads(
-            self._take_uploads(collection, plan),
-            np.where(self.is_departed | self.views.is_duplicate, _NO_BUNDLE_TAG, plan.bundle_tags),
-            plan.is_long_range,
+            self._take_uploads(collection, plan), plan, (self.is_departed, self.views.is_duplicate)
         )
         self._range_coverage.record_plan(plan)
-        self.views.record_uploads(frame, uploads)
-        self.upload_frames[uploads.has_body] = frame
-        is_seeing = uploads.has_body & self.views.find_seeing_poles()
-        new_images = self.views.find_new_images(frame), self.views.ages_s
-        self._sensor_monitor.record_frame(frame, is_seeing, *new_images)
+        has_partly_blind_pole = self.views.record_uploads(frame, uploads)
         batch = FrameBatch(
             frame,
             uploads.pole_rows,
@@ -197,10 +188,10 @@ class SectorPipeline:
             uploads.arrivals,
         )
         coverage = self._planner.compute_coverage(plan, batch)
-        if (is_partly_blind := self.views.find_partly_blind_poles()).any():
+        if has_partly_blind_pole:
             self.fusion.calibration.record_coverage(frame, coverage)
             # An object that such a pole does not send may be one that its failed sensor would see.
-            coverage.new_candidates[is_partly_blind] = 0
+            coverage.new_candidates[self.views.find_partly_blind_poles()] = 0
         yield
         fused = yield from self.fusion.fuse_in_steps(
             frame,
@@ -216,18 +207,18 @@ class SectorPipeline:
         evidence = self.views.assess_evidence(frame, self.fusion.pole_weights)
         reasons = self._assess_poles(frame, plan, uploads, evidence)
         # No other pole has supplied such an object, wherever it lies, so no area is vouched for.
-        if (has_omission := self._omissions.find_omissions(batch, coverage, fused)).any():
+        has_omission = self._omissions.find_omissions(batch, coverage, fused)
+        if True in has_omission.tobytes():  # With cold caches, NumPy's any takes 40 us.
             reasons[has_omission & (reasons == NOT_IMPAIRED)] = ImpairmentReason.TRUNCATED
             fused.is_incomplete[self.layout.pole_intersection_rows[has_omission]] = True
-        if is_first or not self.fusion.pole_weights.all():  # The first call loads a kernel.
+        if is_first or 0.0 in self.fusion.pole_weights.tolist():  # The first call loads a kernel.
             proposals, log_odds = (
                 self.fusion.calibration.list_proposals(),
                 self._bundle.object_log_odds,
             )
             self.coverage_maps.withdraw_claims(batch, log_odds, proposals, fused.objects)
-        outcome = self._build_outcome(
-            frame, uploads, fused, evidence._replace(reasons=reasons), reason
-        )
+        evidence = Evidence(evidence.ages_ms, evidence.is_missing, reasons)
+        outcome = self._build_outcome(frame, uploads, fused, evidence, reason)
         slot_object_ids = self.fusion.table.slots["object_id"]
         self.coverage_maps.observe_frame(batch, coverage, fused, slot_object_ids, reasons)
         self._is_idle = self._check_idle(frame, reasons)

@@ -6,7 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import FRAME_PERIOD_S, FRAMES_PER_SECOND
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel
+from polefuse.planner.value import Record
 
 MIN_RATE_HZ: Final = 5.0
 MAX_LATENCY_S: Final = 0.25
@@ -16,24 +17,20 @@ MAX_JITTER_S: Final = 0.06
 _TOLERANCE: Final = 1.2
 _RETENTION: Final = 0.995  # per sample
 _MIN_SAMPLE_COUNT: Final = 50
+# [pole]: its newest upload, and sums that decay by _RETENTION.
+_SAMPLES: Final = np.dtype(
+    [("frame", "i8"), ("upload_count", "f8"), ("image_count", "f8"), ("age_s", "f8")]
+)
 
 
-@kernel
-def _add_samples(
-    sums: NDArray[np.float64],
-    upload_frames: NDArray[np.int64],
-    frame: int,
-    has_upload: NDArray[np.bool_],
-    has_new_image: NDArray[np.bool_],
-    ages_s: NDArray[np.float32],
-) -> None:
-    for pole in range(len(has_upload)):
-        if has_upload[pole]:
-            if upload_frames[pole] == frame - 1:
-                sums[0, pole] = _RETENTION * sums[0, pole] + 1
-                sums[1, pole] = _RETENTION * sums[1, pole] + has_new_image[pole]
-                sums[2, pole] = _RETENTION * sums[2, pole] + has_new_image[pole] * ages_s[pole]
-            upload_frames[pole] = frame
+@internal_kernel
+def add_sample(samples: Record, frame: int, has_new_image: bool, age_s: float) -> None:
+    """Add the upload of a pole that can see to its row of SensorMonitor.samples."""
+    if samples["frame"] == frame - 1:
+        samples["upload_count"] = _RETENTION * samples["upload_count"] + 1
+        samples["image_count"] = _RETENTION * samples["image_count"] + has_new_image
+        samples["age_s"] = _RETENTION * samples["age_s"] + has_new_image * age_s
+    samples["frame"] = frame
 
 
 class SensorMonitor:
@@ -44,24 +41,15 @@ class SensorMonitor:
     """
 
     def __init__(self, pole_count: int) -> None:
-        self._upload_frames = np.zeros(pole_count, np.int64)
-        self._sums = np.zeros((3, pole_count))  # of uploads, new images and their ages in seconds
-
-    def record_frame(
-        self,
-        frame: int,
-        has_upload: NDArray[np.bool_],
-        has_new_image: NDArray[np.bool_],
-        ages_s: NDArray[np.float32],
-    ) -> None:
-        """Add one frame. All arrays are by pole, and has_upload excludes poles that cannot see."""
-        _add_samples(self._sums, self._upload_frames, frame, has_upload, has_new_image, ages_s)
+        self.samples = np.zeros(pole_count, _SAMPLES)
 
     def describe_shortfalls(
         self, scatters_m: NDArray[np.float64], jitters_s: NDArray[np.float64]
     ) -> dict[int, str]:
         """Return, by pole row, the requirements that its sensors miss. Arguments are by pole."""
-        upload_counts, image_counts, ages_s = self._sums
+        upload_counts, image_counts, ages_s = (
+            self.samples[name] for name in ("upload_count", "image_count", "age_s")
+        )
         is_measured = upload_counts >= _MIN_SAMPLE_COUNT
         rates_hz = FRAMES_PER_SECOND * image_counts / np.maximum(upload_counts, 1)
         # An image waits for the next frame for up to one period, which is no latency of its own.

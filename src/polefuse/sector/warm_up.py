@@ -30,7 +30,7 @@ from polefuse.wire.field_of_view import Declaration, FieldOfView
 from polefuse.wire.grant import pack_grants, unpack_grants
 from polefuse.wire.hello import compute_bundle_tag
 from polefuse.wire.plan import allocate_plan
-from polefuse.wire.reassembly import pack_log_entry
+from polefuse.wire.reassembly import list_sender_rows, pack_log_entry
 from polefuse.wire.upload_batch import parse_upload_log
 
 # The planner runs its allocation kernels only if the budget binds.
@@ -145,6 +145,7 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
         collection.log += pack_log_entry((1, 0, True, EMPTY_BODY))
         outcomes.add_outcome(frame, outcome, is_own=False)
         pipeline.views.record_repeats(frame, collection.log)
+        list_sender_rows(b"", layout.pole_count)
         outcomes.list_intersections()
         render_results(outcome, frame)
         split_outcome(outcome, frame)

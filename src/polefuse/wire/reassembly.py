@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import LATEST_CLOSE_NS
 from polefuse.jit import inline_kernel, internal_kernel, kernel
+from polefuse.simd.memory import view_buffer
 from polefuse.wire.sizes import (
     DATAGRAM_OVERHEAD_BYTES,
     UPLOAD_HEADER_BYTES,
@@ -120,6 +121,17 @@ def _count_entries(log: NDArray[np.uint8], pole_count: int) -> int:
             break
         count += 1
     return count
+
+
+@kernel
+def list_sender_rows(log: bytes, pole_count: int) -> NDArray[np.int64]:
+    """Return the pole row of each entry of log."""
+    content, position = view_buffer(log, np.uint8), 0
+    rows = np.empty(_count_entries(content, pole_count), np.int64)
+    for index in range(len(rows)):
+        rows[index], _, _ = read_upload_header(content, position)
+        position += _ENTRY_BYTES + _read_entry(content, position)["length"]
+    return rows
 
 
 @kernel

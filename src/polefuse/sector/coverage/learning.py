@@ -7,15 +7,16 @@ Those poles become witnesses of the cells once the road user has travelled, whic
 """
 
 import math
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import PEDESTRIAN, TOKENS_PER_POLE
-from polefuse.fusion.interface import NO_SLOT, Coverage
+from polefuse.fusion.interface import NO_SLOT
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.value import Record, Records
+from polefuse.results.coverage import ImpairmentReason
 from polefuse.results.tables import ObjectTable
 from polefuse.sector.coverage.distant import NEAR_CELL_COUNT, find_distant_cell
 from polefuse.sector.coverage.grid import (
@@ -47,6 +48,7 @@ _MIN_TRAVEL_M: Final = 4.0
 _MIN_MOVING_FRAMES: Final = 4
 _MIN_SPEED_M_S: Final = 0.3
 _PENDING_COUNT: Final = 4  # the newest observations before that, whose poles then become witnesses
+_EXCLUDED, _DOUBTFUL = int(ImpairmentReason.EXCLUDED), int(ImpairmentReason.DOUBTFUL)
 
 _TRAIL: Final = np.dtype(
     [
@@ -192,22 +194,26 @@ def _advance_trails(
 
 @kernel
 def observe_frame(
-    trails: Trails,
+    trails: tuple[NDArray[Any], ...],
     cells: Cells,
     witness_masks: Masks,
     frame: int,
-    objects: ObjectTable,
+    object_columns: tuple[NDArray[Any], ...],
     tokens: tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64]],
     slot_object_ids: NDArray[np.uint32],
-    coverage: Coverage,
+    is_token_alive: NDArray[np.bool_],
     impaired_masks: NDArray[np.int64],
-    is_trusted: NDArray[np.bool_],
+    reasons: NDArray[np.uint8],
 ) -> None:
     """Learn from one frame. cells and witness_masks are [intersection, cell].
 
-    tokens holds the pole rows, token indices and slots of the batch. The positions that a pole
-    reports count only if is_trusted [pole]. impaired_masks is [intersection].
+    trails and object_columns are the fields of Trails and of an ObjectTable, as plain tuples, whose
+    types Numba finds faster. tokens holds the pole rows, token indices and slots of the batch.
+    impaired_masks is [intersection]. An excluded or doubtful pole's positions do not count.
     """
+    objects, is_trusted = ObjectTable(*object_columns), np.empty(len(reasons), np.bool_)
+    for pole, reason in enumerate(reasons):
+        is_trusted[pole] = reason not in (_EXCLUDED, _DOUBTFUL)
     pole_rows, token_indices, token_slots = tokens
     records, token_objects, has_object, rows, pole_bits = trails
     reported_masks = np.zeros(len(rows), np.int64)  # with a bit per token
@@ -221,7 +227,7 @@ def observe_frame(
     for pole, row in enumerate(rows):
         reported_mask = reported_masks[pole]
         for bit in range(TOKENS_PER_POLE):
-            is_alive = coverage.is_token_alive[pole, bit] & has_object[pole, bit]
+            is_alive = is_token_alive[pole, bit] & has_object[pole, bit]
             reported_mask |= np.int64(is_alive) << bit
         for number in range(objects.offsets[row], objects.offsets[row + 1] * is_trusted[pole]):
             token_mask = _find_tokens(token_objects[pole], objects.object_ids[number])

@@ -13,7 +13,7 @@ from polefuse.fusion.interface import Coverage, FusedFrame
 from polefuse.jit import kernel
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.value import Records
-from polefuse.results.coverage import PROVISIONAL_BIT, ImpairmentReason
+from polefuse.results.coverage import PROVISIONAL_BIT
 from polefuse.results.tables import AreaTable, ImpairmentTable, ObjectTable
 from polefuse.sector.coverage.distant import (
     CELL_COUNTS,
@@ -39,7 +39,6 @@ from polefuse.sector.coverage.sensor_fields import SensorFields
 _FAULT_REFRESH_FRAMES, _REFRESH_FRAMES = 10, 30
 # A map is valid for poses that differ by less than this from those under which it was learned.
 _POSE_TOLERANCES: Final = (0.5, 0.25, 0.25, 0.01)  # pole ID, x_m, y_m, heading_rad
-_EXCLUDED, _DOUBTFUL = int(ImpairmentReason.EXCLUDED), int(ImpairmentReason.DOUBTFUL)
 
 _AREA: Final = np.dtype(
     [
@@ -234,16 +233,16 @@ class CoverageMaps:
     ) -> None:
         """Learn from a frame, after its build_tables."""
         observe_frame(
-            self._trails,
+            tuple(self._trails),
             self._cells,
             self.fields.witness_masks,
             batch.frame,
-            fused.objects,
+            tuple(fused.objects),
             (batch.pole_rows, batch.token_indices, fused.token_slots),
             slot_object_ids,
-            coverage,
+            coverage.is_token_alive,
             self._impaired_masks,
-            (reasons != _EXCLUDED) & (reasons != _DOUBTFUL),
+            reasons,
         )
 
     def take_snapshot(self, row: int) -> MapSnapshot:

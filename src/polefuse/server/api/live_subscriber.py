@@ -34,6 +34,7 @@ class LiveSubscriber:
     __slots__ = (
         "binary_type",
         "deferred",
+        "first_index",
         "intersections",
         "is_chunked",
         "next_frame",
@@ -50,6 +51,7 @@ class LiveSubscriber:
         self.transport, self.intersections = transport, intersections
         self.is_chunked, self.binary_type = is_chunked, binary_type
         self.next_frame: int | None = None
+        self.first_index = 0  # of its first intersection in the previous outcome
         self.deferred = b""  # sent with the next write
 
     def is_unreachable(self) -> bool:
@@ -89,16 +91,20 @@ class _RenderedFrame:
     """The messages of one frame in one format."""
 
     def __init__(self, chunks: Chunks) -> None:
-        self._buffer = chunks.buffer
-        ids, self._starts, self._ends = chunks.ranges.T.tolist()
-        self._indices = dict(zip(ids, itertools.count()))
+        self._buffer, columns = chunks.buffer, chunks.ranges.ravel().tolist()
+        self._ids, self._starts, self._ends = columns[::3], columns[1::3], columns[2::3]
+        self._indices: dict[int, int] = {}  # by ID; filled when it is first needed
 
     def select_messages(self, subscriber: LiveSubscriber) -> bytes | memoryview:
         """Return the bytes that subscriber gets. Adjacent intersections need no copy."""
-        known, buffer, starts, ends = self._indices, self._buffer, self._starts, self._ends
-        ids = filter(known.__contains__, subscriber.intersections or known)
-        if not (indices := [*map(known.__getitem__, ids)]):
+        buffer, starts, ends = self._buffer, self._starts, self._ends
+        ids, first = subscriber.intersections or self._ids, subscriber.first_index
+        if subscriber.is_chunked and ids and self._ids[first : first + len(ids)] == ids:
+            return buffer[starts[first] : ends[first + len(ids) - 1]]
+        known = self._indices = self._indices or dict(zip(self._ids, itertools.count()))
+        if not (indices := [*map(known.__getitem__, filter(known.__contains__, ids))]):
             return b""
+        subscriber.first_index = indices[0]
         if subscriber.is_chunked and indices == [*range(indices[0], indices[-1] + 1)]:
             return buffer[starts[indices[0]] : ends[indices[-1]]]
         head, tail = (0, 0) if subscriber.is_chunked else (CHUNK_HEADER_BYTES, CHUNK_TRAILER_BYTES)
