@@ -296,3 +296,28 @@ def test_primary_that_yields_until_it_has_results_continues_the_request(result_d
     signal.run_until(20)
     assert not signal.list_message_times("cancel") and not signal.list_message_times("request")
     assert signal.list_open_strategies() == [4]
+
+
+def close_request(status):
+    """Return the signal and its adapter, 10 s after the controller has closed BUS's request."""
+    signal = VirtualSignal(FEATURES, BUS)
+    session = signal.start_adapter()
+    signal.run_until(5)
+    (row,) = signal.controller.priority.rows
+    row.is_open, row.closed_status = False, status
+    signal.run_until(15)
+    return signal, session
+
+
+@pytest.mark.parametrize(("status", "name"), [(9, "reserviceError"), (15, "closedFlash"), (13, "")])
+def test_request_closed_by_the_controller_is_reported_and_checks_out_once(status, name):
+    signal, session = close_request(status)
+    assert session.list_refusals() == [f"{name} for a priority request"] * bool(name)
+    signal.run_until(30)
+    events = [item for item in signal.records if isinstance(item, Event) and item.code > 100]
+    assert [item.code for item in events] == [112, 115] and events[1][0] < START_S + 6.5
+    assert signal.controller.priority.request_count == 1 and not signal.controller.priority.rows
+
+
+def test_request_that_another_process_has_cancelled_returns():
+    assert close_request(8)[0].list_open_strategies() == [4]

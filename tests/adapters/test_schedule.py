@@ -176,3 +176,22 @@ def test_feed_is_not_read_again_before_its_retry_after(monkeypatch, retry_after)
 
     asyncio.run(read_feeds())
     assert paths.count("/limited") == 1
+
+
+@pytest.mark.parametrize(
+    ("is_split", "other_trip_count", "expected_s"), [(False, 1, 100), (True, 5, 100), (True, 1, 0)]
+)
+def test_agencies_with_equal_trip_ids_keep_their_own_delays(is_split, other_trip_count, expected_s):
+    """Separate feeds that have the same trips cannot be told apart, so the lesser delay counts."""
+    messages = []
+    for y_m, delay_s, trip_count in ((-150, 100, 1), (-5000, 0, other_trip_count)):
+        positions = build_feed(START_S)
+        updates = build_feed(START_S) if is_split else positions
+        for trip_id in map(str, range(trip_count)):
+            add_position(positions, trip_id, 0, y_m)
+            add_trip_update(updates, trip_id, delay=delay_s)
+        messages += [positions, updates][: 1 + is_split]
+    adherence = ScheduleAdherence()
+    adherence.set_feeds([parse_feed(item.SerializeToString()) for item in messages])
+    position = CENTRE.latitude, CENTRE.longitude
+    assert adherence.find_lateness_s(*position, math.pi / 2, START_S + 20) == expected_s

@@ -75,3 +75,23 @@ def test_download_ends_with_its_token(monkeypatch):
 
     with pytest.raises(aiohttp.ClientPayloadError):
         asyncio.run(download_counts())
+
+
+def test_large_downloads_are_limited_and_stalled_ones_end(monkeypatch):
+    monkeypatch.setattr(studies, "_MAX_DOWNLOAD_COUNT", 1)
+
+    async def fetch_status(page):
+        async with page.get("/v1/counts", headers=HEADERS) as response:
+            return response.status
+
+    async def stall_downloads():
+        async with open_page([200] * 3) as page, asyncio.timeout(60):
+            stalled = await page.get("/v1/counts", headers=HEADERS)
+            assert (stalled.status, await fetch_status(page)) == (200, 503)
+            monkeypatch.setattr(studies, "_WRITE_TIMEOUT_S", 0.1)
+            with contextlib.suppress(aiohttp.ClientPayloadError):
+                await stalled.content.readexactly(32 << 20)  # Later writes have the new timeout.
+            while await fetch_status(page) != 200:
+                await asyncio.sleep(0.05)
+
+    asyncio.run(stall_downloads())

@@ -45,5 +45,7 @@ class Termination(IntEnum):
 # By version: prgPriorityRequest and prgPriorityUpdate, and the two with the suffix Absolute.
 PRIORITY_REQUEST: Final = {1: (*_PRIORITY_MESSAGES, 1, 0), 2: (*_PRIORITY_MESSAGES, 8, 0)}
 PRIORITY_UPDATE: Final = {1: (*_PRIORITY_MESSAGES, 2, 0), 2: (*_PRIORITY_MESSAGES, 9, 0)}
+PRIORITY_STATUS_CONTROL: Final = (*_PRIORITY_MESSAGES, 3, 0)
+PRIORITY_STATUS_BUFFER: Final = (*_PRIORITY_MESSAGES, 4, 0)
 PRIORITY_CANCEL: Final = (*_PRIORITY_MESSAGES, 5, 0)
 PRIORITY_CLEAR: Final = (*_PRIORITY_MESSAGES, 6, 0)

@@ -3,6 +3,7 @@
 import functools
 import itertools
 import re
+import sys
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -196,12 +197,18 @@ class Catalog:
         function: Callable[[list[int], list[Unit]], Value],
         intersections: Collection[int],
         period: range,
+        max_group_size: int = sys.maxsize,
     ) -> Iterator[Value]:
-        """Yield function(sorted IDs, units) for the intersections of equal shards, on all cores."""
+        """Yield function(sorted IDs, units) for groups with equal shards, using all cores."""
         groups = defaultdict(list)
         for key in sorted(intersections):
             groups[self.intersections[key].shards].append(key)
-        return map_in_threads(lambda ids: self._map_shard(function, ids, period), groups.values())
+        parts = (
+            ids[start : start + max_group_size]
+            for ids in groups.values()
+            for start in range(0, len(ids), max_group_size)
+        )
+        return map_in_threads(lambda ids: self._map_shard(function, ids, period), parts)
 
     def find_extent(self, intersections: Collection[int]) -> range:
         """Return the period from the first archived frame of intersections to the last."""

@@ -46,6 +46,7 @@ _FIXED_LABELS: Final = {
 _TIME_COLUMNS: Final = {"totals": "bin_start", "counts": "bin_start", "passages": "time"}
 # Intersections are queried in groups with at most this many bins in all, which bounds the memory.
 _MAX_GROUP_BIN_COUNT: Final = 300_000
+_MAX_PART_ROW_COUNT: Final = 200_000
 
 
 class CountQuery(NamedTuple):
@@ -230,14 +231,6 @@ def _count_group(
     return results
 
 
-def _count_shard(
-    catalog: Catalog, query: CountQuery, edges: NDArray[np.int64], ids: list[int], units: list[Unit]
-) -> list[Volumes]:
-    size = max(_MAX_GROUP_BIN_COUNT // len(edges), 1)
-    groups = (ids[start : start + size] for start in range(0, len(ids), size))
-    return [item for group in groups for item in _count_group(catalog, query, edges, group, units)]
-
-
 @functools.lru_cache(1024)
 def _format_labels(labels: Labels) -> str:
     return ",".join(map(format_text, labels))
@@ -276,11 +269,24 @@ def iterate_count_csv(catalog: Catalog, query: CountQuery) -> Iterator[Any]:
     edges = divide_period(query.period, query.bin_size, query.zone)
     times = (convert_frame(frame, query.zone) for frame in edges[:-1].tolist())
     bin_texts = pa.array([time.isoformat(timespec="seconds") for time in times])
-    count_shard = functools.partial(_count_shard, catalog, query, edges)
-    shards = catalog.map_shards(count_shard, query.intersections, query.period)
+    groups = catalog.map_shards(
+        functools.partial(_count_group, catalog, query, edges),
+        query.intersections,
+        query.period,
+        max(_MAX_GROUP_BIN_COUNT // len(edges), 1),
+    )
 
-    def format_item(item: Volumes) -> memoryview:
-        return _format_rows(item, catalog.intersections[item.intersection].name, bin_texts)
+    def iterate_parts() -> Iterator[tuple[Volumes, slice]]:
+        for item in itertools.chain.from_iterable(groups):
+            size = max(_MAX_PART_ROW_COUNT // len(item.labels), 1)
+            yield from (
+                (item, slice(start, start + size)) for start in range(0, len(bin_texts), size)
+            )
+
+    def format_part(part: tuple[Volumes, slice]) -> memoryview:
+        item, bins = part
+        item = item._replace(volumes=item.volumes[:, bins], share_steps=item.share_steps[:, bins])
+        return _format_rows(item, catalog.intersections[item.intersection].name, bin_texts[bins])
 
     yield ",".join(COUNT_COLUMNS).encode() + b"\n"
-    yield from map_in_threads(format_item, itertools.chain.from_iterable(shards))
+    yield from map_in_threads(format_part, iterate_parts())

@@ -1,5 +1,6 @@
 """polefuse archive"""
 
+import contextlib
 import logging
 import os
 from pathlib import Path
@@ -7,7 +8,8 @@ from typing import Annotated, Final
 
 import pyarrow as pa
 import typer
-from prometheus_client import CollectorRegistry, start_http_server
+from aiohttp import web
+from prometheus_client import CollectorRegistry, generate_latest
 
 from polefuse.archive.follower import Part, SiteFollower
 from polefuse.archive.store import Store
@@ -16,6 +18,7 @@ from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption,
 from polefuse.cli.server_addresses import parse_address, parse_shard
 from polefuse.client import Client
 from polefuse.errors import InputError
+from polefuse.http_server import serve_http
 from polefuse.logs import configure_logging
 from polefuse.server.runtime.heap import keep_large_blocks, use_single_arena
 
@@ -49,13 +52,7 @@ def run_command(
             f"--track-retention-days must be above 0 and at most 36500, got {track_retention_days}"
         )
     store, part = Store(location), Part(*parse_shard(shard))
-    registry = CollectorRegistry()
-    if listen:
-        host, port = parse_address(listen, "--listen", _DEFAULT_METRICS_PORT)
-        try:
-            start_http_server(port, host, registry)
-        except OSError as error:
-            raise InputError(f"--listen {listen}: {error.strerror}") from None
+    address = parse_address(listen, "--listen", _DEFAULT_METRICS_PORT) if listen else None
     configure_logging(logging.StreamHandler())
     # Each minute then reuses the previous one's memory. See journal/archive.md.
     use_single_arena()
@@ -65,7 +62,18 @@ def run_command(
 
     async def follow_site(client: Client) -> None:
         follower = SiteFollower(client, store, part, track_retention_days)
-        registry.register(follower)
-        await follower.follow_site()
+        (registry := CollectorRegistry()).register(follower)
+
+        async def get_metrics(request: web.Request) -> web.Response:
+            return web.Response(body=generate_latest(registry), content_type="text/plain")
+
+        (application := web.Application()).router.add_get("/metrics", get_metrics)
+        async with contextlib.AsyncExitStack() as stack:
+            try:
+                if address:
+                    await stack.enter_async_context(serve_http(application, *address))
+            except OSError as error:
+                raise InputError(f"--listen {listen}: {error.strerror}") from None
+            await follower.follow_site()
 
     run_with_client(site_directory, urls, token_file, follow_site)

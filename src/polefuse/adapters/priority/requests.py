@@ -13,6 +13,12 @@ from typing import Final
 from polefuse.adapters import object_ids
 from polefuse.adapters.controller_file import PrioritySettings
 from polefuse.adapters.priority.buses import Demand
+from polefuse.adapters.priority.status import (
+    CLOSED_CANCELED,
+    CLOSED_COMPLETED,
+    CLOSED_STATUS_NAMES,
+    StatusPoller,
+)
 from polefuse.adapters.snmp import NO_SUCH_NAME, SET_REQUEST, encode_bindings
 from polefuse.adapters.snmp_client import Exchange, SnmpClient
 
@@ -46,6 +52,7 @@ class _Step(Enum):
     PROBE = "probe"  # a clear, which removes a closed request and is refused for an open one
     REQUEST = "request"
     UPDATE = "update"
+    CLOSED = "closed"  # no message: the controller has ended the request, and the demand remains
     CANCEL = "cancel"
     CLEAR = "clear"
 
@@ -57,7 +64,7 @@ class PriorityRequester:
     """Has at most one message under way. report_change gets whether a request has begun or ended.
 
     Attributes:
-        refusal: Why the controller has refused the newest request.
+        refusal: Why the controller has refused or closed the newest request.
     """
 
     def __init__(
@@ -76,6 +83,7 @@ class PriorityRequester:
         )
         self._step, self._due_s = _Step.NONE, -math.inf
         self._exchange: Exchange | None = None  # that is under way
+        self._poller: StatusPoller | None = None  # of the request in _Step.UPDATE
         self._demand: Demand | None = None  # as last sent
         self._sent_s = self._turn_start_s = self._handover_end_s = -math.inf
         self._sequence: int | None = None  # of the present demand
@@ -92,6 +100,7 @@ class PriorityRequester:
     def discard_state(self) -> None:
         """Call this instead of send_message while another process drives the controller."""
         self._step, self._exchange, self.is_requesting = _Step.NONE, None, False
+        self._poller = None
 
     def schedule_sweeps(self, now_s: float) -> None:
         """Record that another process may have made a request, or may just be making one."""
@@ -117,7 +126,8 @@ class PriorityRequester:
                 return
             self._handle_timeout(now_s)
         self._select_step(demand, now_s)
-        if self._step is _Step.NONE or now_s < self._due_s:
+        self._follow_status(round_trip_s, now_s)
+        if self._step in (_Step.NONE, _Step.CLOSED) or now_s < self._due_s:
             return
         # On a slower link, a turn is too short for a probe and a request.
         latest_s = _LATEST_REQUEST_S if round_trip_s < _LATEST_PROBE_S else 2 * round_trip_s
@@ -163,6 +173,23 @@ class PriorityRequester:
             is_shared = self._is_standby or bool(self._sweep_times_s)
             self._sweep_times_s = [now_s + _SWEEP_DELAY_S] * is_shared
             self.is_requesting = False
+
+    def _follow_status(self, round_trip_s: float, now_s: float) -> None:
+        if self._step is not _Step.UPDATE or not self.is_requesting:
+            self._poller = None
+            return
+        poller = self._poller = self._poller or StatusPoller(self._key, self._client, now_s)
+        if poller.status not in CLOSED_STATUS_NAMES:
+            poller.poll_status(round_trip_s, now_s)
+            return
+        self._poller = None
+        if poller.status != CLOSED_COMPLETED:
+            self.refusal = f"{CLOSED_STATUS_NAMES[poller.status]} for a priority request"
+        if poller.status == CLOSED_CANCELED:  # Another process has done that, and has reported it.
+            self._step, self._due_s = _Step.PROBE, now_s + _RETRY_INTERVAL_S
+            return
+        self._step, self.is_requesting, self._has_cancelled = _Step.CLOSED, False, True
+        self._report_change(False)
 
     def _find_turn_start_s(self, now_s: float, unix_s: float) -> float:
         """Return when this process's latest turn began."""

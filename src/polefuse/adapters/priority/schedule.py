@@ -9,7 +9,7 @@ import numpy as np
 from google.protobuf.message import DecodeError
 from google.transit import gtfs_realtime_pb2 as gtfs
 
-from polefuse.adapters.priority.trips import Progress, TripDelays, TripIndex, read_run
+from polefuse.adapters.priority.trips import Progress, TripDelays, TripIndex, find_delay, read_run
 from polefuse.config.geography import LocalProjection
 from polefuse.errors import InputError
 
@@ -85,8 +85,16 @@ class ScheduleAdherence:
 
         This reads every vehicle's stops, so call it in a thread. The other methods read none.
         """
-        trips = TripIndex(trip for feed in feeds for trip in feed.trips)
-        vehicles = [_add_delay(item, trips) for feed in feeds for item in feed.vehicles]
+        indexes, vehicles = [TripIndex(feed.trips) for feed in feeds], list[Vehicle]()
+        for feed, own_index in zip(feeds, indexes, strict=True):
+            trip_ids = {item.progress.run.trip_id for item in feed.vehicles} - {""}
+            similarities = [
+                math.inf if index is own_index else index.measure_similarity(trip_ids)
+                for index in indexes
+            ]
+            for item in feed.vehicles:
+                delay_s, time_s = find_delay(item.progress, indexes, similarities)
+                vehicles.append(item._replace(delay_s=delay_s, delay_time_s=time_s))
         self._content = vehicles, np.array([item.latitude for item in vehicles])
 
     def count_vehicles(self, unix_s: float) -> tuple[int, int]:
@@ -116,11 +124,6 @@ class ScheduleAdherence:
         delays_s = [item.get_delay_s(unix_s) for item in on_street or elsewhere]
         known_s = [delay_s for delay_s in delays_s if delay_s is not None]
         return min(known_s) if known_s and len(known_s) == len(delays_s) else None
-
-
-def _add_delay(vehicle: Vehicle, trips: TripIndex) -> Vehicle:
-    delay_s, time_s = trips.find_delay(vehicle.progress)
-    return vehicle._replace(delay_s=delay_s, delay_time_s=time_s)
 
 
 def _select_recent(vehicles: Iterable[Vehicle], unix_s: float) -> Iterable[Vehicle]:

@@ -14,6 +14,7 @@ from google.transit import gtfs_realtime_pb2 as gtfs
 _NOT_RUNNING: Final = (gtfs.TripDescriptor.CANCELED, gtfs.TripDescriptor.DELETED)
 # With more updates for one trip ID or vehicle, the delay is unknown. This bounds a feed's cost.
 _MAX_RUN_COUNT: Final = 256
+_MIN_SIMILARITY_SHARE: Final = 0.5
 
 
 class Run(NamedTuple):
@@ -124,7 +125,7 @@ class TripDelays:
 
 
 class TripIndex:
-    """The trip updates of all feeds."""
+    """The trip updates of one feed, or of several."""
 
     def __init__(self, trips: Iterable[TripDelays]) -> None:
         self._by_trip, self._by_vehicle = (defaultdict[str, list[TripDelays]](list) for _ in "tv")
@@ -132,13 +133,13 @@ class TripIndex:
             self._by_trip[trip.run.trip_id].append(trip)
             self._by_vehicle[trip.run.vehicle_id].append(trip)
 
-    def find_delay(self, progress: Progress) -> tuple[float, float]:
-        """Return the least delay among the runs that can be the vehicle's, or NaN, and its time."""
-        trips = self._list_trips(progress)
-        delay_s = _select_least_delay_s([item.find_delay_s(progress) for item in trips])
-        return delay_s, min((item.time_s for item in trips), default=0)
+    def measure_similarity(self, trip_ids: set[str]) -> float:
+        """Return the Jaccard index of trip_ids and the IDs of these trips."""
+        shared_count = len(self._by_trip.keys() & trip_ids)
+        return shared_count / max(len(self._by_trip) + len(trip_ids) - shared_count, 1)
 
-    def _list_trips(self, progress: Progress) -> list[TripDelays]:
+    def list_trips(self, progress: Progress) -> list[TripDelays]:
+        """Return the runs that can be the vehicle's."""
         run = progress.run
         if run.trip_id:
             trips = self._by_trip.get(run.trip_id, [])
@@ -153,3 +154,24 @@ class TripIndex:
         # A feed lists the trips of a vehicle's block in any order.
         times_s = [item.find_next_stop_s(progress.time_s) for item in trips]
         return trips if any(map(math.isnan, times_s)) else [trips[times_s.index(min(times_s))]]
+
+
+def find_delay(
+    progress: Progress, indexes: Sequence[TripIndex], similarities: Sequence[float]
+) -> tuple[float, float]:
+    """Return the least delay among the runs that can be the vehicle's, or NaN, and its time.
+
+    Agencies choose their IDs independently. similarities says how well each of indexes fits the
+    vehicle's feed, and one that fits far worse than another with the run is ignored.
+    """
+    matches = [
+        (similarity, trip)
+        for index, similarity in zip(indexes, similarities, strict=True)
+        for trip in index.list_trips(progress)
+    ]
+    limit = _MIN_SIMILARITY_SHARE * max((similarity for similarity, _ in matches), default=0)
+    trips = TripIndex(trip for similarity, trip in matches if similarity >= limit).list_trips(
+        progress
+    )
+    delay_s = _select_least_delay_s([item.find_delay_s(progress) for item in trips])
+    return delay_s, min((item.time_s for item in trips), default=0)

@@ -36,6 +36,14 @@ Parts = Generator[Any, None, None]
 _TOKEN_CHECK_INTERVAL_S: Final = 1.0  # during a response
 _MAX_QUERY_COUNT: Final = 4
 _CHUNK_BYTES: Final = 1 << 20
+# Responses of more than one chunk, each of which holds its query's memory while its client reads.
+_MAX_DOWNLOAD_COUNT: Final = 4
+_WRITE_TIMEOUT_S: Final = 120.0  # for one chunk
+_CSV_HEADERS: Final = {
+    "Content-Type": "text/csv; charset=utf-8",
+    "Cache-Control": "no-store",
+    "X-Content-Type-Options": "nosniff",
+}
 _SCOPE_KEY: Final = web.RequestKey[Any]("study_scope")
 
 
@@ -131,6 +139,7 @@ class StudyEndpoints:
     def __init__(self, store: Store, open_client: Callable[[str], Client]) -> None:
         self._store, self._tokens = store, TokenVerifier(open_client)
         self._queries = asyncio.Semaphore(_MAX_QUERY_COUNT)
+        self._downloads = asyncio.Semaphore(_MAX_DOWNLOAD_COUNT)
 
     def build_application(self) -> web.Application:
         application = web.Application()
@@ -190,23 +199,38 @@ class StudyEndpoints:
 
         return handle_request
 
+    async def _send_chunks(
+        self, request: web.Request, chunk: bytes, parts: Parts
+    ) -> web.StreamResponse:
+        response = web.StreamResponse(headers=_CSV_HEADERS)
+        try:
+            await response.prepare(request)
+            while chunk:
+                for start in range(0, len(chunk), _CHUNK_BYTES):
+                    async with asyncio.timeout(_WRITE_TIMEOUT_S):
+                        await response.write(chunk[start : start + _CHUNK_BYTES])
+                chunk = await self._run_query(_read_chunk, parts)
+        except (InputError, ConnectionError, TimeoutError) as error:
+            if isinstance(error, InputError):
+                log_error("query_failed", cause=str(error))
+            if request.transport:  # Without its final chunk, the response reads as an error.
+                request.transport.abort()
+        return response
+
     def _answer_with_csv(self, query: Callable[[web.Request, Catalog], Parts]) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
-            headers = {"Content-Type": "text/csv; charset=utf-8", "Cache-Control": "no-store"}
-            response = web.StreamResponse(headers=headers | {"X-Content-Type-Options": "nosniff"})
             parts = query(request, await self._run_query(Catalog, self._store))
-            chunk = await self._run_query(_read_chunk, parts)
             try:
-                with contextlib.suppress(ConnectionError):
-                    await response.prepare(request)
-                    while chunk:
-                        await response.write(chunk)
-                        chunk = await self._run_query(_read_chunk, parts)
-            except InputError as error:
-                log_error("query_failed", cause=str(error))
-                if request.transport:  # Without its final chunk, the response reads as an error.
-                    request.transport.abort()
-            await self._run_query(parts.close)
-            return response
+                chunk = await self._run_query(_read_chunk, parts)
+                if len(chunk) < _CHUNK_BYTES:
+                    return web.Response(body=chunk, headers=_CSV_HEADERS)
+                if self._downloads.locked():
+                    message = f"{_MAX_DOWNLOAD_COUNT} large downloads are running; try again later"
+                    raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
+                async with self._downloads:
+                    return await self._send_chunks(request, chunk, parts)
+            finally:
+                with contextlib.suppress(ValueError):  # After a cancellation, it may be running.
+                    await asyncio.to_thread(parts.close)
 
         return handle_request

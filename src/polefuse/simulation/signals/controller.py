@@ -80,9 +80,11 @@ class SimulatedController:
                 return snmp.encode_message(response._replace(error=error, error_index=index))
         return snmp.encode_message(response)
 
-    def get_value(self, object_id: ObjectId) -> int | None:
+    def get_value(self, object_id: ObjectId) -> Value:
         """Return the value of a readable object."""
         plan = self.signal.plan
+        if object_id == object_ids.PRIORITY_STATUS_BUFFER:
+            return self.priority.status_buffer
         if object_id in _STATUS_OBJECTS:
             column, group = _STATUS_OBJECTS[object_id]
             mask = sum(1 << phase - 1 for phase in self.signal.list_phases()[column])

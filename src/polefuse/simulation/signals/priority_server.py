@@ -5,12 +5,14 @@ from typing import Final
 
 from polefuse.adapters import object_ids
 from polefuse.adapters.priority.requests import KEY_FORMAT, TIMES_FORMAT
+from polefuse.adapters.priority.status import CLOSED_CANCELED, CLOSED_STRATEGY_ERROR, READY_QUEUED
 from polefuse.adapters.snmp import NO_SUCH_NAME, ObjectId
 
 _ROW_COUNT: Final = 10
 _TIME_TO_LIVE_S: Final = 120.0
 _KEY_LENGTHS: Final[dict[ObjectId, int]] = dict.fromkeys(
-    (object_ids.PRIORITY_CANCEL, object_ids.PRIORITY_CLEAR), KEY_FORMAT.size
+    (object_ids.PRIORITY_STATUS_CONTROL, object_ids.PRIORITY_CANCEL, object_ids.PRIORITY_CLEAR),
+    KEY_FORMAT.size,
 )
 MESSAGE_LENGTHS: Final[dict[ObjectId, int]] = _KEY_LENGTHS | {
     objects[version]: KEY_FORMAT.size + TIMES_FORMAT.size + 4 * (version == 2)
@@ -27,6 +29,7 @@ class PriorityRow:
     expiry_s: float
     arrival_s: float = 0.0
     is_open: bool = True
+    closed_status: int = CLOSED_STRATEGY_ERROR  # applies unless is_open
 
     @property
     def strategy(self) -> int:
@@ -38,7 +41,7 @@ class PriorityServer:
 
     def __init__(self) -> None:
         self.rows: list[PriorityRow] = []
-        self.request_count = 0
+        self.request_count, self.status_buffer = 0, b""
 
     def expire_rows(self, unix_s: float) -> None:
         """Remove the rows whose time to live has passed."""
@@ -57,8 +60,10 @@ class PriorityServer:
             self.rows.append(row := PriorityRow(key, unix_s + _TIME_TO_LIVE_S))
         if row is None:
             return NO_SUCH_NAME
-        if object_id == object_ids.PRIORITY_CANCEL:
-            row.is_open = False
+        if object_id == object_ids.PRIORITY_STATUS_CONTROL:
+            self.status_buffer = key + bytes([READY_QUEUED if row.is_open else row.closed_status])
+        elif object_id == object_ids.PRIORITY_CANCEL:
+            row.is_open, row.closed_status = False, CLOSED_CANCELED
         elif object_id == object_ids.PRIORITY_CLEAR:
             if row.is_open:
                 return "genErr"
