@@ -27,6 +27,27 @@ The fork is reported when A reaches node 2 again, if node 2's worker has run thr
 
 On real nodes, with a copy of A's ext4 image, 12 of 50 frames had two outcomes, and `status` named the second process and the period. With an empty disk and with `cp -a`, 18 to 41 of 50 fell to 0.
 
+### No fix keeps the fault model
+
+Assume that a process acts only on its disks, its clock, its machine's identifiers and the messages that it receives, and compare three runs that are equal until time t.
+
+| Run | From t on | What is promised |
+|---|---|---|
+| 1 | Node 2 is cut off. | A and 1 decide every frame (P1). |
+| 2 | Nodes 0 and 1 lose power. Node 0 starts again, and 1 does not. | 0 and 2 resume ("once two run"). |
+| 3 | Node 2 is cut off, and B starts beside it from an image of A at t. | One outcome per frame (P2). |
+
+In run 3, A and 1 have the inputs of run 1, and B and 2 those of run 2. So both pairs decide, without a message between them, and the poles reach only one pair. One of the three promises must go, for any protocol.
+A hypervisor that restarts a seemingly dead machine keeps its address, MAC address and UUID, so recording those would not help in the likeliest case.
+
+| Attempt | Result |
+|---|---|
+| Give up run 2: only both peers can lower a restarted node's fence. It is one line in `Fence.add_report`. | `across_a_partition` passes. 18 of the 63 tests of recovery and duplicates fail: all 16 in which two nodes resume after a power failure, the replacement of a destroyed member during which a survivor restarts, and one with a stale replica. |
+| Dynamic voting: two nodes record that the third is out, and only they may then resume alone. Not built. | It would keep a restart during a repair, but still gives up run 2, in which nothing was recorded. |
+| A lease from a fourth party, or fencing by the hypervisor. Not built. | It works, since it changes the assumption. The site has no such party, and it would be one more thing to fail. |
+
+The first attempt trades a fault that needs an image, a partition and a start of that image for a stop after every power failure that kills one server. It was not kept.
+
 ## Options that lost
 
 A first version also made a joining node wait for all members. That gained nothing, since a move waits for them anyway, and `status` then suggested a restore for a new node. The others were not built.
