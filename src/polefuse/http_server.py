@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 import resource
 import socket
 import ssl
@@ -12,8 +13,6 @@ from typing import Any, Final
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
-
-from polefuse.logs import log_warning
 
 _MAX_CONNECTION_COUNT: Final = 1024
 _ACCEPT_RETRY_INTERVAL_S: Final = 1.0
@@ -90,7 +89,7 @@ class _ConnectionLimiter:
                 try:
                     connection, _ = await asyncio.get_running_loop().sock_accept(listener)
                 except OSError as error:
-                    log_warning("accept_failed", error=error)
+                    logging.getLogger(__name__).warning("cannot accept a connection: %s", error)
                     await asyncio.sleep(_ACCEPT_RETRY_INTERVAL_S)
                     continue
                 self._sockets[protocol := create_protocol(self._server)] = connection
