@@ -169,6 +169,39 @@ def test_restarted_agent_observes_nothing_until_it_has_declared_again():
     assert list_unobserved_zones(results[-1]) == [WEST_LANE]
 
 
+def start_slowly_declaring_cluster():
+    detectors = 4 * [[Detector(CARS, field_of_view_m=EAST_HALF_M)]]
+    cluster = DetectorCluster(detectors, budget_mbit_s=0.1)
+    assert list_unobserved_zones(run_results(cluster, 400)[-1]) == [WEST_LANE]
+    return cluster
+
+
+def restart_all_nodes(cluster):
+    cluster.replicas.clear()
+    cluster.run_frames(30)
+    for node, disk in list(cluster.disks.items()):
+        cluster.start_replica(node, disk=disk)
+
+
+@pytest.mark.parametrize("first_frame_counts", [(), (25,)])
+def test_declared_fields_hold_after_a_restart_of_all_nodes(first_frame_counts):
+    cluster = start_slowly_declaring_cluster()
+    for frame_count in (*first_frame_counts, 200, 200):
+        restart_all_nodes(cluster)
+        results = run_results(cluster, frame_count)
+        assert all(WEST_LANE in list_unobserved_zones(item) for item in results)
+    assert list_unobserved_zones(run_results(cluster, 200)[-1]) == [WEST_LANE]
+
+
+def test_pole_that_stops_declaring_while_all_nodes_are_down_is_awaited_for_a_limited_time():
+    cluster = start_slowly_declaring_cluster()
+    restart_all_nodes(cluster)
+    cluster.detectors[0] = [Detector(CARS)]
+    restart_agent(cluster, 0)
+    assert WEST_LANE in list_unobserved_zones(run_results(cluster, 300)[-1])
+    assert list_unobserved_zones(run_results(cluster, 1000)[-1]) == []
+
+
 def test_removed_pole_observes_nothing_while_a_node_is_down():
     fields_m = WEST_HALF_M, *3 * [EAST_HALF_M]
     cluster = DetectorCluster([[Detector(list_nothing, field_of_view_m=item)] for item in fields_m])

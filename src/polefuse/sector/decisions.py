@@ -91,6 +91,7 @@ class DecisionFollower:
             )
             if not is_own:
                 self._plans.adopt_plan(frame, plan)
+                self._ingest.declarations.expect_declarations(plan.declared_poles)
         elif decision.author is None:  # an outage; other plans may be valid at other replicas
             self._ledger.add_empty_window(frame)
 

@@ -6,9 +6,10 @@ from typing import Final
 import msgspec
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
+from polefuse.fusion.calibration.snapshot import join_faults
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 
-FORMAT_VERSION: Final = 5
+FORMAT_VERSION: Final = 6
 _CACHED_BOOT_TABLE_COUNT: Final = 256
 
 
@@ -54,16 +55,21 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
     served_count: int = SKIP_PERIOD_FRAMES  # that the window grants assume: see shedding.py
     pole_faults: bytes = b""  # from SectorCalibration.pack_faults, for the next owner
     window_offsets: tuple[int, int] = (1, 1 + GRANT_WINDOW_FRAMES)  # start and stop, from its frame
+    declared_poles: bytes = b""  # DeclarationTable.declared_poles, for the next owner
 
 
 class _Format4Plan(FramePlan, frozen=True, tag=4):
     """A plan in the vote log of 0.4.0, whose pole_faults outlast the upgrade."""
 
 
+class _Format5Plan(FramePlan, frozen=True, tag=5):
+    """Its pole_faults are those of format 4."""
+
+
 encode_frame_plan: Final = msgspec.msgpack.Encoder().encode
 decode_grant_set: Final = msgspec.msgpack.Decoder(GrantSet).decode
 _DECODER: Final = msgspec.msgpack.Decoder(FramePlan)
-_SAVED_DECODER: Final = msgspec.msgpack.Decoder(FramePlan | _Format4Plan)
+_SAVED_DECODER: Final = msgspec.msgpack.Decoder(FramePlan | _Format4Plan | _Format5Plan)
 
 
 def decode_frame_plan(content: bytes, revision: int) -> FramePlan | None:
@@ -75,10 +81,12 @@ def decode_frame_plan(content: bytes, revision: int) -> FramePlan | None:
     return plan if plan.revision in (revision, None) else None
 
 
-def decode_pole_faults(content: bytes) -> bytes | None:
-    """Return pole_faults of a plan of any revision; None if it is empty or of another version."""
+def decode_saved_plan(content: bytes) -> FramePlan | None:
+    """Return a vote log's plan of any revision; None if it is empty or of an unknown version."""
     try:
         plan: FramePlan = _SAVED_DECODER.decode(content)
     except msgspec.DecodeError:
         return None
-    return plan.pole_faults
+    if isinstance(plan, _Format4Plan | _Format5Plan):
+        return msgspec.structs.replace(plan, pole_faults=join_faults(plan.pole_faults))
+    return plan

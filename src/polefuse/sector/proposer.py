@@ -400,8 +400,10 @@ class FrameProposer:
             mode,
             partial(self._replica.compute_latest_close_offset_ns, next_owner.node),
         )
-        if pole_faults := pipeline.fusion.calibration.pack_faults():
-            plan = replace(plan, pole_faults=pole_faults)
+        pole_faults = pipeline.fusion.calibration.pack_faults()
+        declared_poles = self._ingest.declarations.declared_poles
+        if pole_faults or declared_poles:
+            plan = replace(plan, pole_faults=pole_faults, declared_poles=declared_poles)
         return outcome, encode_frame_plan(plan), next_owner
 
     def _find_later_restore(self) -> SectorSettings | None:

@@ -23,7 +23,7 @@ from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
 from polefuse.sector.batching import find_next_batch_ns
 from polefuse.sector.coverage.handover import MAP_PREFIX, receive_maps
-from polefuse.sector.frame_plan import decode_pole_faults
+from polefuse.sector.frame_plan import decode_saved_plan
 from polefuse.sector.queries import SectorQueries
 from polefuse.sector.relay import Relay, RelayMessage, decode_relay, encode_relay
 from polefuse.sector.settings import SectorSettings
@@ -112,8 +112,9 @@ class SectorReplica(SectorQueries):
             self._held_inputs.append(partial(self.complete_storage, completion=completion))
             return
         if isinstance(completion.request, LoadVotes):
-            plan = find_newest_plan(completion.records).plan
-            self._proposer.pole_faults = decode_pole_faults(plan)
+            plan = decode_saved_plan(find_newest_plan(completion.records).plan)
+            self._proposer.pole_faults = plan.pole_faults if plan else None
+            self._ingest.declarations.expect_declarations(plan.declared_poles if plan else b"")
         self._replica.complete_storage(now, completion)
         self._collect_effects(now)
 

@@ -165,7 +165,12 @@ class SectorStatus(msgspec.Struct, frozen=True):
             },
             "doubtful": dict.fromkeys(
                 self.doubtful_poles, "is doubtful: the poles of its intersection disagree"
-            ),
+            )
+            | {
+                item.pole: "is doubtful: its traffic has not confirmed its provisional correction"
+                for item in self.pose_corrections
+                if item.is_provisional and item.pole in self.doubtful_poles
+            },
             "inconsistent": dict.fromkeys(
                 self.inconsistent_poles, "disagrees with the other poles, and is excluded"
             ),

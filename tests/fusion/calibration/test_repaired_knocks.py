@@ -18,6 +18,19 @@ def turn_pole_slowly(site, turn_deg, is_off):
     site.is_stalled = False
 
 
+def restart_all_replicas(site):
+    site.replicas.clear()
+    for node, disk in list(site.disks.items()):
+        site.start_replica(node, disk=disk)
+    site.run_frames(40)
+
+
+def assert_confirmed(site, start_s, end_s):
+    assert_right_or_doubtful(site, start_s)
+    for health in watch_site(site, end_s):
+        assert health.is_knocked[0] and not health.is_doubtful[0]
+
+
 def assert_right_or_doubtful(site, end_s):
     for health in watch_site(site, end_s):
         assert health.is_doubtful[0] or measure_heading_error_deg(site) < 2
@@ -43,17 +56,40 @@ def test_knock_ends_when_the_running_pole_is_turned_back_slowly():
 def test_knock_is_confirmed_after_an_outage_without_a_repair():
     site = create_knocked_pole(2, 15)
     turn_pole_slowly(site, 0, is_off=True)
-    assert_right_or_doubtful(site, 105)
-    for health in watch_site(site, 125):
-        assert health.is_knocked[0] and not health.is_doubtful[0]
+    assert_confirmed(site, 105, 125)
+
+
+def test_knock_is_confirmed_after_an_outage_that_follows_it_at_once():
+    site = create_knocked_pole(2, 15, end_s=28)
+    turn_pole_slowly(site, 0, is_off=True)
+    assert_confirmed(site, 60, 70)
+
+
+def test_knock_is_confirmed_if_all_replicas_restart_while_it_is_doubtful():
+    site = create_knocked_pole(2, 15, end_s=45)
+    site.is_stalled = True
+    site.run_frames(80)
+    assert site.get_fusion().pole_health.is_doubtful[0]
+    restart_all_replicas(site)
+    site.is_stalled = False
+    assert_confirmed(site, 80, 90)
+
+
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_knock_ends_if_the_pole_is_repaired_while_all_replicas_restart(restart_count):
+    site = create_knocked_pole(1, 15, end_s=45)
+    site.is_stalled = True
+    site.run_frames(10)
+    for _ in range(restart_count):
+        restart_all_replicas(site)
+    turn_pole_slowly(site, -15, is_off=True)
+    assert_right_or_doubtful(site, 90)
+    assert_no_faults(site, 95)
 
 
 def test_pole_that_returns_with_a_third_pose_stays_doubtful_also_after_a_restart():
     site = create_knocked_pole(2, 15)
     turn_pole_slowly(site, 15, is_off=True)
     assert_right_or_doubtful(site, 115)
-    site.replicas.clear()
-    for node, disk in list(site.disks.items()):
-        site.start_replica(node, disk=disk)
-    site.run_frames(40)
+    restart_all_replicas(site)
     assert_right_or_doubtful(site, 135)

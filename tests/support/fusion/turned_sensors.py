@@ -62,12 +62,12 @@ class GhostSite(TwoSensorSite):
         return super()._detect_users(sensor, name, users + self._ghosts * has_ghosts, time_s)
 
 
-def create_knocked_pole(seed, turn_deg):
-    """Return a lone pole that has turned at 25 s, and run it until 80 s."""
+def create_knocked_pole(seed, turn_deg, end_s=80):
+    """Return a lone pole that has turned at 25 s, and run it until end_s."""
     site = DetectionSite(Case(seed, duration_s=170, pole_count=1))
     site.run_until(site.convert_time(25))
     turn_pole(site, turn_deg)
-    site.run_until(site.convert_time(80))
+    site.run_until(site.convert_time(end_s))
     return site
 
 

@@ -39,8 +39,8 @@ In each frame:
   delay is accepted at log-odds of 6.5. A knock is applied, and refined for 5 s. A delay of 0.23 to
   2 s needs another pole's confirmation, and becomes a proposal.
 - Review a knock. Module: `knock_review`. Without a partner, a knocked pole's sightings are tested
-  against the earlier paths of its road users. It is doubtful after a silence of 6 s until they
-  confirm the knock, and the knock ends once they fit the accepted pose instead.
+  against the paths of its road users from before the knock. It is doubtful after a silence of 6 s
+  until they confirm the knock, and the knock ends once they fit the accepted pose instead.
 - Ask witnesses. Module: `witnesses`. The other poles' newest sightings confirm or refute a jump.
   They also readmit an excluded pole that fits its accepted values again.
 - Compare. Module: `comparison`, `matching`, `agreement`. All sightings of an intersection are
@@ -101,7 +101,8 @@ verified intersections as dormant. All of it survives a site change, except for 
 changed.
 
 The vote log keeps the newest plan, so knocks, proposals, doubts and exclusions also survive a
-restart of all replicas. The rest is learned again, and results are `unverified` meanwhile.
+restart of all replicas, as do the paths of a knocked pole without partners. The rest is learned
+again, and results are `unverified` meanwhile.
 
 Limits
 ------

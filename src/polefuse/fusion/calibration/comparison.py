@@ -27,7 +27,7 @@ from polefuse.fusion.calibration.agreement import (
 from polefuse.fusion.calibration.applied_poses import apply_group
 from polefuse.fusion.calibration.collection import collect_sightings
 from polefuse.fusion.calibration.health import check_members
-from polefuse.fusion.calibration.knock_review import check_silence, review_knock
+from polefuse.fusion.calibration.knock_review import check_silence, review_members
 from polefuse.fusion.calibration.knocks import STORM_RETENTION, run_trials
 from polefuse.fusion.calibration.least_squares import pool_biases, refine_estimate
 from polefuse.fusion.calibration.matching import list_rows, match_sightings, project_sightings
@@ -96,9 +96,7 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         refine_estimate(scene, group, sightings, usable_mask, interval_s)
         suspect_latencies(group)
         group.updated_frame = frame
-    for member, row in enumerate(group.pole_rows[: group.member_count]):
-        if monitors[row].is_faulty and monitors[row].knock.any():
-            review_knock(state, group, member)
+    review_members(state, group)
     group.compared_frame = frame
 
 

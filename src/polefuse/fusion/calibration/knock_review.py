@@ -1,9 +1,9 @@
 """Keeps testing the knock of a pole that no other pole verifies, since it may be repaired.
 
 A repair shows no jump if it is slow, or if the pole is off. But roads stay where they are. So a
-knocked pole records points on the paths of its road users, and each later sighting counts for the
-knocked or for the accepted pose, whichever puts it on such a path. After a silence, or once the
-accepted pose leads, the pole is doubtful until its traffic has decided.
+pole without partners records points on the paths of its road users. After a knock, each sighting
+counts for the knocked or for the accepted pose, whichever puts it on such a path. After a silence,
+or once the accepted pose leads, the pole is doubtful until its traffic has decided.
 """
 
 import cmath
@@ -31,6 +31,8 @@ from polefuse.jit import internal_kernel, kernel
 
 KNOCK_SETTLING_FRAMES: Final = 50  # The other poles refine a knock, which is rough at first.
 _MAX_SILENT_FRAMES: Final = round(6 / FRAME_PERIOD_S)
+PARTNER_TIMEOUT_FRAMES: Final = round(60 / FRAME_PERIOD_S)
+_POINT_FRAME_MODULUS: Final = 2**16
 _MIN_SPEED_M_S: Final = 0.8
 _MIN_EXISTENCE: Final = 0.9
 # A point stands for a piece of a path with these half sizes.
@@ -40,17 +42,17 @@ _PATH_COSINE: Final = 0.95
 # The gains of the two cumulative sums per independent sighting, of which a vehicle yields ten. They
 # are for one that is on a path under neither pose, the knocked one, the accepted one, and both.
 _REPAIR_GAINS: Final = (-0.2, -1.5, 0.5, 0.0)
-_CONFIRMATION_GAINS: Final = (-0.3, 0.5, -1.5, 0.25)
+_CONFIRMATION_GAINS: Final = (-0.6, 0.5, -1.5, 0.25)
 _DOUBT_EVIDENCE: Final = 4.0
 _REPAIR_EVIDENCE: Final = 10.0
-_CONFIRMATION_EVIDENCE: Final = 4.0
+_CONFIRMATION_EVIDENCE: Final = 5.0
 
 
 @internal_kernel
 def _is_on_path(review: Record, position_m: complex, direction: complex) -> bool:
-    for index in range(review.point_count):
-        rotation = review.directions[index].conjugate()
-        offset_m = (position_m - review.positions_m[index]) * rotation
+    for index in range(min(review.point_count, MAX_PATH_POINTS)):
+        rotation = 0.01 * complex(review.cosine_percent[index], -review.sine_percent[index])
+        offset_m = (position_m - 0.1 * complex(review.x_dm[index], review.y_dm[index])) * rotation
         is_near = abs(offset_m.real) < _PATH_LENGTH_M and abs(offset_m.imag) < _PATH_WIDTH_M
         if is_near and (direction * rotation).real > _PATH_COSINE:
             return True
@@ -58,12 +60,43 @@ def _is_on_path(review: Record, position_m: complex, direction: complex) -> bool
 
 
 @internal_kernel
+def _add_point(review: Record, position_m: complex, direction: complex, frame: int) -> None:
+    index = review.point_count % MAX_PATH_POINTS
+    review.x_dm[index] = round(10 * position_m.real)
+    review.y_dm[index] = round(10 * position_m.imag)
+    review.cosine_percent[index] = round(100 * direction.real)
+    review.sine_percent[index] = round(100 * direction.imag)
+    review.point_frames[index] = frame % _POINT_FRAME_MODULUS
+    review.point_count += 1
+
+
+@internal_kernel
+def remove_points(review: Record, first_frame: int, last_frame: int) -> None:
+    """Remove the points from first_frame to last_frame, in which the pole had a wrong pose."""
+    for index in range(MAX_PATH_POINTS):
+        offset = (review.point_frames[index] - first_frame) % _POINT_FRAME_MODULUS
+        if offset <= last_frame - first_frame:
+            review.cosine_percent[index] = review.sine_percent[index] = 0
+
+
+@internal_kernel
+def _is_moving_user(state: CalibrationState, group: Record, row: int) -> bool:
+    scene = state.scene[0]
+    is_moving = scene.existence[row] > _MIN_EXISTENCE and measure_speed(scene, row) > _MIN_SPEED_M_S
+    return bool(is_moving and get_sighting(scene, group, state.sightings, row).has_velocity)
+
+
+@internal_kernel
+def _get_direction(scene: Record, row: int) -> complex:
+    velocity_m_s = complex(scene.vx_m_s[row], scene.vy_m_s[row])
+    return complex(velocity_m_s / measure_length(velocity_m_s))
+
+
+@internal_kernel
 def _add_sighting(review: Record, group: Record, member: int, scene: Record, row: int) -> None:
     """Count the sighting in row of scene, or record it as a point of a new path."""
     errors, priors = group.estimate.errors[member], group.priors[member]
-    position_m = get_position(scene, row) - group.centre_m
-    direction = complex(scene.vx_m_s[row], scene.vy_m_s[row])
-    direction /= measure_length(direction)
+    position_m, direction = get_position(scene, row) - group.centre_m, _get_direction(scene, row)
     origin_m = group.origins_m[member] - group.centre_m
     rotation = cmath.rect(1.0, priors[HEADING] - errors[HEADING])
     accepted_m = (position_m - origin_m - complex(errors[X], errors[Y])) * rotation
@@ -75,9 +108,7 @@ def _add_sighting(review: Record, group: Record, member: int, scene: Record, row
     evidence = review.confirmation_evidence + weight * _CONFIRMATION_GAINS[case]
     review.confirmation_evidence = max(evidence, 0.0) * review.is_doubtful
     if not (case or review.is_doubtful) and review.point_count < MAX_PATH_POINTS:
-        review.positions_m[review.point_count] = position_m
-        review.directions[review.point_count] = direction
-        review.point_count += 1
+        _add_point(review, position_m, direction, scene.frame)
 
 
 @internal_kernel
@@ -91,17 +122,26 @@ def _has_partner(state: CalibrationState, group: Record, member: int) -> bool:
 
 
 @kernel
-def review_knock(state: CalibrationState, group: Record, member: int) -> None:
-    """Test the member's knock against the scene, after compare_members. Remove it if repaired."""
+def _record_paths(state: CalibrationState, group: Record, member: int) -> None:
+    """Add a healthy member's sightings that are on no path, in place of the oldest points."""
+    scene, review = state.scene[0], state.reviews[group.pole_rows[member]]
+    for row in range(scene.starts[member], scene.starts[member + 1]):
+        if _is_moving_user(state, group, row):
+            position_m = get_position(scene, row) - group.centre_m
+            if not _is_on_path(review, position_m, _get_direction(scene, row)):
+                _add_point(review, position_m, _get_direction(scene, row), scene.frame)
+
+
+@kernel
+def _review_knock(state: CalibrationState, group: Record, member: int) -> None:
+    """Test the member's knock against the scene, and remove it if the pole has been repaired."""
     scene, row = state.scene[0], group.pole_rows[member]
     monitor, review = state.monitors[row], state.reviews[row]
-    if _has_partner(state, group, member) or monitor.has_proposal:
+    if review.partner_frame == scene.frame or monitor.has_proposal:
         review.is_doubtful, review.repair_evidence = False, 0.0
     is_settled = not 0 <= scene.frame - monitor.knock_frame < KNOCK_SETTLING_FRAMES
     for index in range(scene.starts[member], scene.starts[member + 1] * is_settled):
-        is_moving = measure_speed(scene, index) > _MIN_SPEED_M_S
-        is_moving &= get_sighting(scene, group, state.sightings, index).has_velocity
-        if is_moving and scene.existence[index] > _MIN_EXISTENCE:
+        if _is_moving_user(state, group, index):
             _add_sighting(review, group, member, scene, index)
     if review.confirmation_evidence > _CONFIRMATION_EVIDENCE:
         review.repair_evidence = review.confirmation_evidence = 0.0
@@ -114,6 +154,23 @@ def review_knock(state: CalibrationState, group: Record, member: int) -> None:
         for trial in state.trials[row]:
             trial.frame = 0
         reset_estimate(group)
+
+
+@internal_kernel
+def review_members(state: CalibrationState, group: Record) -> None:
+    """Test the group's knocks, and record the paths of its poles without partners.
+
+    Call it after compare_members.
+    """
+    frame = state.scene[0].frame
+    for member, row in enumerate(group.pole_rows[: group.member_count]):
+        monitor, review = state.monitors[row], state.reviews[row]
+        if _has_partner(state, group, member):
+            review.partner_frame = frame
+        if monitor.is_faulty and monitor.knock.any():
+            _review_knock(state, group, member)
+        elif not monitor.is_faulty and frame - review.partner_frame > PARTNER_TIMEOUT_FRAMES:
+            _record_paths(state, group, member)
 
 
 @internal_kernel

@@ -18,6 +18,7 @@ from polefuse.fusion.calibration.knock_fit import (
     predict_gain,
     score_motion,
 )
+from polefuse.fusion.calibration.knock_review import remove_points
 from polefuse.fusion.calibration.landmarks import capture_landmarks, record_offset
 from polefuse.fusion.calibration.least_squares import reset_estimate
 from polefuse.fusion.calibration.state import (
@@ -164,7 +165,9 @@ def _test_motion(state: CalibrationState, group: Record, member: int, trial: Rec
     else:
         monitor.knock_frame, monitor.missed_counts[:] = scene.frame, 0.0
         state.sector[0].knock_count += 1
-        state.reviews[group.pole_rows[member]].repair_evidence = 0.0
+        review = state.reviews[group.pole_rows[member]]
+        review.repair_evidence = 0.0
+        remove_points(review, trial.frame, scene.frame)
     monitor.log_count = 0
     reset_estimate(group)
     return True

@@ -1,7 +1,8 @@
 """The parts of calibration that outlive a change of owner or of layout, as bytes.
 
-The fault records of the faulty poles are small, and every decided plan carries them. A snapshot
-adds the fine estimates of all poles, which a new owner can also learn again.
+The fault records of the faulty poles are small, and every decided plan carries them, with the
+review of each knock that no partner can check. A snapshot adds the fine estimates of all poles,
+which a new owner can also learn again.
 """
 
 import hashlib
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 from polefuse.config.layout import SectorLayout
 from polefuse.fusion.calibration.agreement import PROBABLE_AGREEMENT
 from polefuse.fusion.calibration.comparison import CONVERGED_UPDATE_COUNT
+from polefuse.fusion.calibration.knock_review import PARTNER_TIMEOUT_FRAMES
 from polefuse.fusion.calibration.priors import USUAL_SIGMAS
 from polefuse.fusion.calibration.proposals.views import restart_refinement
 from polefuse.fusion.calibration.state import (
@@ -22,7 +24,6 @@ from polefuse.fusion.calibration.state import (
     ERROR_COUNT,
     FAULT_FLAGS,
     MAX_MEMBERS,
-    MAX_PATH_POINTS,
     POSE_COUNT,
     REVIEW_DTYPE,
     SENSOR_BIN_COUNT,
@@ -64,16 +65,21 @@ _SNAPSHOT_DTYPE: Final = np.dtype(
         *_FINE_FIELDS,
     ]
 )
-# Only for the poles that have a knock or a turned sensor.
-_TEST_DTYPE: Final = np.dtype(
-    [
-        ("key", "<u8"),
-        *((name, REVIEW_DTYPE[name]) for name in REVIEW_DTYPE.names or ()),
-        ("has_turned_sensor", "?"),
-        ("turn_sums", "<f2", (WEDGE_COUNT, SENSOR_BIN_COUNT)),
-    ]
+_REVIEW_NAMES: Final = REVIEW_DTYPE.names or ()
+_REVIEW_DTYPE: Final = np.dtype(
+    [("key", "<u8"), *((name, REVIEW_DTYPE[name]) for name in _REVIEW_NAMES)]
 )
-_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes])
+# Only for the poles that have a turned sensor.
+_TURN_DTYPE: Final = np.dtype(
+    [("key", "<u8"), ("turn_sums", "<f2", (WEDGE_COUNT, SENSOR_BIN_COUNT))]
+)
+_FAULT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes])
+_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes])
+
+
+def join_faults(records: bytes, reviews: bytes = b"") -> bytes:
+    """Return the content of pack_faults. Plans before format 6 held only its records."""
+    return records and msgspec.msgpack.encode((records, reviews))
 
 
 def hash_rows(rows: NDArray[np.generic], dtype: str) -> NDArray[np.unsignedinteger]:
@@ -136,7 +142,8 @@ class SnapshotCodec:
         rows = np.flatnonzero(self._state.monitors["is_faulty"])
         records = self._build_records(rows, _FAULT_DTYPE)
         records["is_doubtful"] |= self._state.reviews["is_doubtful"][rows]
-        return records.tobytes()
+        rows = rows[records["knock"].any(axis=1) & self._find_lone_poles(rows)]
+        return join_faults(records.tobytes(), self._pack_reviews(rows))
 
     def pack_state(self) -> bytes:
         """Return the estimates and faults of all poles."""
@@ -146,16 +153,23 @@ class SnapshotCodec:
         records["sector_log_variance"] = state.sector["log_variance"]
         for name, *_ in _FINE_FIELDS:
             records[name] = state.monitors[name]
-        return msgspec.msgpack.encode((records.tobytes(), self._pack_tests()))
+        has_paths = self._find_lone_poles(slice(None)) & (state.reviews["point_count"] > 0)
+        reviews = self._pack_reviews(np.flatnonzero(has_paths | records["knock"].any(axis=1)))
+        return msgspec.msgpack.encode((records.tobytes(), self._pack_turns(), reviews))
 
     def restore_faults(self, content: bytes) -> list[int]:
         """Replace all faults by those of pack_faults. Return the rows of the changed groups."""
+        try:
+            content, reviews = _FAULT_DECODER.decode(content) if content else (b"", b"")
+        except msgspec.DecodeError:
+            return []
         if (decoded := match_records(content, _FAULT_DTYPE, self._keys)) is None:
             return []
         (rows, records), monitors = decoded, self._state.monitors
         cleared_rows = np.setdiff1d(np.flatnonzero(monitors["is_faulty"]), rows)
         self._clear_faults(cleared_rows)
         self._restore_records(rows, records)
+        self._restore_reviews(reviews)
         # A doubt about a pole without partners concerns its knock, as does one that a snapshot had.
         is_reviewed = (records["verified_mask"] == 0) | self._state.reviews["is_doubtful"][rows]
         is_reviewed &= ~records["has_proposal"]
@@ -172,7 +186,7 @@ class SnapshotCodec:
     def restore_state(self, snapshot: bytes) -> list[int]:
         """Adopt the records of pack_state that apply. Return the rows of the changed groups."""
         try:
-            content, tests = _SNAPSHOT_DECODER.decode(snapshot)
+            content, turns, reviews = _SNAPSHOT_DECODER.decode(snapshot)
         except msgspec.DecodeError:
             return []
         decoded = match_records(content, _SNAPSHOT_DTYPE, self._keys)
@@ -186,7 +200,8 @@ class SnapshotCodec:
         for name, *_ in _FINE_FIELDS:
             state.monitors[name][rows] = records[name]
         self._restore_records(rows, records)
-        self._restore_tests(rows, tests)
+        self._restore_turns(rows, turns)
+        self._restore_reviews(reviews)
         group_rows = self._restart_groups(rows)
         is_sound = np.zeros(len(self._keys), np.bool_)
         is_sound[rows] = (records["group_key"] == self._group_keys[rows]) & (
@@ -199,27 +214,39 @@ class SnapshotCodec:
         _settle_groups(state.groups, np.flatnonzero(is_settled))
         return group_rows
 
-    def _pack_tests(self) -> bytes:
-        state, has_turned_sensor = self._state, self._state.monitors["has_turned_sensor"]
-        rows = np.flatnonzero(has_turned_sensor | state.monitors["knock"].any(axis=1))
-        records = np.zeros(len(rows), _TEST_DTYPE)
-        records["key"], records["turn_sums"] = self._keys[rows], state.turn_sums[rows]
-        records["has_turned_sensor"] = has_turned_sensor[rows]
-        for name in REVIEW_DTYPE.names or ():
-            records[name] = state.reviews[name][rows]
+    def _find_lone_poles(self, rows: NDArray[np.int64] | slice) -> NDArray[np.bool_]:
+        reviews = self._state.reviews
+        # A new owner has no scene until it has fused a frame.
+        frames = np.maximum(self._state.scene["frame"], reviews["heard_frame"][rows])
+        return np.asarray(frames - reviews["partner_frame"][rows] > PARTNER_TIMEOUT_FRAMES)
+
+    def _pack_reviews(self, rows: NDArray[np.int64]) -> bytes:
+        records, reviews = np.zeros(len(rows), _REVIEW_DTYPE), self._state.reviews[rows]
+        records["key"] = self._keys[rows]
+        for name in _REVIEW_NAMES if len(rows) else ():
+            records[name] = reviews[name]
         return records.tobytes()
 
-    def _restore_tests(self, restored_rows: NDArray[np.int64], content: bytes) -> None:
+    def _restore_reviews(self, content: bytes) -> None:
+        if content and (decoded := match_records(content, _REVIEW_DTYPE, self._keys)):
+            (rows, records), reviews = decoded, self._state.reviews
+            for name in _REVIEW_NAMES:
+                reviews[name][rows] = records[name]
+
+    def _pack_turns(self) -> bytes:
+        rows = np.flatnonzero(self._state.monitors["has_turned_sensor"])
+        records = np.zeros(len(rows), _TURN_DTYPE)
+        records["key"], records["turn_sums"] = self._keys[rows], self._state.turn_sums[rows]
+        return records.tobytes()
+
+    def _restore_turns(self, restored_rows: NDArray[np.int64], content: bytes) -> None:
         self._clear_turns(restored_rows)
-        if (decoded := match_records(content, _TEST_DTYPE, self._keys)) is None:
+        if (decoded := match_records(content, _TURN_DTYPE, self._keys)) is None:
             return
         (rows, records), state = decoded, self._state
         state.turn_sums[rows] = records["turn_sums"]
         state.monitors["turn_peaks"][rows] = records["turn_sums"].max(axis=2)
-        state.monitors["has_turned_sensor"][rows] = records["has_turned_sensor"]
-        for name in REVIEW_DTYPE.names or ():
-            state.reviews[name][rows] = records[name]
-        state.reviews["point_count"][rows] = records["point_count"].clip(0, MAX_PATH_POINTS)
+        state.monitors["has_turned_sensor"][rows] = True
 
     def _clear_turns(self, rows: NDArray[np.int64]) -> None:
         monitors = self._state.monitors

@@ -129,11 +129,15 @@ POINT_DTYPE: Final = np.dtype(
 REVIEW_DTYPE: Final = np.dtype(
     [
         ("heard_frame", np.int64),  # the newest in which the knocked pole could see, or 0
-        ("point_count", np.int64),
-        # On the paths of its road users, relative to the centre of the intersection.
-        *((name, np.complex64, MAX_PATH_POINTS) for name in ("positions_m", "directions")),
+        ("partner_frame", np.int64),  # the newest in which a verified pole agreed with it
+        ("point_count", np.int64),  # that were ever added to the ring buffer below
         *((name, np.float32) for name in ("repair_evidence", "confirmation_evidence")),
         ("is_doubtful", np.bool_),
+        # On the paths of its road users, relative to the centre of the intersection. Plans carry
+        # them, so they are small. A removed point has a direction of 0.
+        *((name, np.int16, MAX_PATH_POINTS) for name in ("x_dm", "y_dm")),
+        *((name, np.int8, MAX_PATH_POINTS) for name in ("cosine_percent", "sine_percent")),
+        ("point_frames", np.uint16, MAX_PATH_POINTS),  # modulo 2**16
     ],
     align=True,
 )

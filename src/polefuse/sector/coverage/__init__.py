@@ -26,7 +26,8 @@ Replicas also exchange their fragments every 3 s, so a restarted one has them be
 frame. A declaration is valid for one run of the agent, and until a fragment of a newer one arrives.
 Without one, a pole counts as undeclared. It observes nothing while its declaration is incomplete or
 exceeds the limits, and for up to 2 minutes after the restart of an agent that had declared all its
-sensors. The polygons are placed at the accepted pose plus any knock.
+sensors. Plans list those poles, so the same holds after a restart of all replicas. The polygons are
+placed at the accepted pose plus any knock.
 
 Maps
 ----

@@ -2,6 +2,7 @@
 
 import cmath
 import itertools
+import zlib
 from collections.abc import Iterable, Mapping
 from typing import Final, NamedTuple
 
@@ -56,10 +57,27 @@ def _assemble_declaration(fragments: Mapping[int, Fragment]) -> Declaration:
     return AWAITED_DECLARATION if first is None or first.content[0] else Declaration()
 
 
+def _pack_poles(poles: set[int]) -> bytes:
+    steps = np.diff(np.array([0, *sorted(poles)], "<u4"))
+    return zlib.compress(steps.tobytes()) if poles else b""
+
+
+def _unpack_poles(content: bytes) -> set[int]:
+    return set(np.frombuffer(content and zlib.decompress(content), "<u4").cumsum().tolist())
+
+
 class DeclarationTable:
-    """Reassembles each pole's newest declaration, which is valid for the run that sent it."""
+    """Reassembles each pole's newest declaration, which is valid for the run that sent it.
+
+    Attributes:
+        declared_poles: The packed IDs of the poles whose sensors have all declared a field. Plans
+            carry them, so that their declarations are awaited after a restart of all replicas.
+    """
 
     def __init__(self) -> None:
+        self.declared_poles = b""
+        self._declared_ids: set[int] = set()  # in declared_poles
+        self._expiry_frames: dict[int, int] = {}  # of the wait for a pole's first transfer
         self._transfers: dict[int, Transfer] = {}  # by pole ID
         self._declarations: dict[int, Declaration] = {}  # of _transfers, once they are needed
         self._sensor_sets: dict[int, SensorSet] = {}
@@ -80,6 +98,12 @@ class DeclarationTable:
             self._declarations.pop(pole, None)
             self._cache_key = None
         return True
+
+    def expect_declarations(self, declared_poles: bytes) -> None:
+        """Adopt the declared_poles of a decided plan."""
+        if declared_poles != self.declared_poles:
+            self.declared_poles, self._declared_ids = declared_poles, _unpack_poles(declared_poles)
+            self._cache_key = None
 
     def list_transfers(self) -> list[Transfer]:
         """Return all that this replica has received."""
@@ -114,7 +138,15 @@ class DeclarationTable:
                 for pole, session in sessions.by_pole.items()
                 if session.boot_id != NO_BOOT_ID
             }
+            self._update_declared_poles(sessions)
         return self._sensor_sets
+
+    def _update_declared_poles(self, sessions: SessionTable) -> None:
+        sets = self._sensor_sets
+        pole_ids = {pole for pole, item in sets.items() if item.declaration.is_complete}
+        pole_ids |= self._declared_ids.difference(sets) & sessions.by_pole.keys()
+        if pole_ids != self._declared_ids:
+            self.declared_poles, self._declared_ids = _pack_poles(pole_ids), pole_ids
 
     def _build_sensor_set(self, pole: int, session: PoleSession, frame: int) -> SensorSet:
         run_id, transfer = session.boot_id % RUN_ID_COUNT, self._transfers.get(pole)
@@ -125,6 +157,9 @@ class DeclarationTable:
             revision, declaration = transfer.revision, self._declarations[pole]
         elif transfer and frame - session.boot_frame < _DECLARATION_TIMEOUT_FRAMES:
             declaration = Declaration((), self._declarations[pole].is_complete)
+        elif transfer is None and pole in self._declared_ids:
+            expiry_frame = self._expiry_frames.setdefault(pole, frame + _DECLARATION_TIMEOUT_FRAMES)
+            declaration = Declaration((), is_complete=frame < expiry_frame)
         return SensorSet(run_id * REVISION_COUNT + revision, declaration)
 
 
