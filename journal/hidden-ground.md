@@ -46,4 +46,27 @@ A cover with detail of its own, such as a leaf over part of the lens, looks like
 ## Plain asphalt
 
 A tester model found both errors on synthetic, smooth asphalt. A cover over a quarter of the image takes too little detail with it (`covered_asphalt`), and a dappled shadow in the snapshot takes enough when it fades, so the whole connected road is withdrawn (`vanished_shadow`).
-The second is new with this design. We keep it, because it only places needless calls, while the earlier code reported a covered road as empty. One threshold cannot fix both, and we have tried nothing else yet. The area's grey level against the snapshot's is the next candidate.
+The second is new with this design.
+
+Two changes fix them, for a plain area of which a quarter was plain in the snapshot too:
+
+- Lost detail counts only if it was brighter than that surface, since a shadow is only darker. The surface's own gain in brightness is the reference, because the sun changes a road and a facade by different factors.
+- Three cells of it suffice if at most half as many remain within the area's convex hull, the area has a new border, and its level has changed by 30% against the rest of the image.
+
+The table counts scenes of 60 with withdrawn ground, before and after. The scenes have random ellipses, gains and noise, on seeds that were not used for tuning. Only a cover should be withdrawn.
+
+| Change since the snapshot | Drawn street | Drawn asphalt with six dashes | `vtest.avi` |
+|---|---|---|---|
+| A cover | 15 → 59 | 8 → 58 | 42 → 42 |
+| A dappled shadow has faded | 60 → 0 | 60 → 0 | 0 → 0 |
+| Other cars are parked | 15 → 0 | 23 → 3 | 0 → 0 |
+| That, and the whole road has another brightness | 13 → 0 | 28 → 3 | 1 → 1 |
+| Cars and a solid shadow have left | 54 → 4 | 60 → 0 | 0 → 0 |
+| A new solid shadow | 0 → 0 | 0 → 0 | 5 → 5 |
+| That, and other cars are parked | 9 → 18 | 13 → 18 | 4 → 4 |
+
+**Wrong guess.** With the median gain as the reference, a vanished solid shadow still withdrew the road in over half of the scenes: the median lay in the shadow, so its lit rim counted as markings. The tenth percentile lies on lit ground.
+
+**Cost.** The last row is worse, since a bright car that has left looks like a lost marking. A check takes 1.6 ms instead of 1.3. A cover on ground without any marking still looks like a shadow, and on `vtest.avi` three in ten covers are still missed.
+
+**Tests.** `tests/camera/test_plain_asphalt.py`, two of which were expected failures.

@@ -1,12 +1,14 @@
 """Follows which ground a camera's images show, and derives its field of view from that.
 
-A part of the image is hidden if it has no detail, and is either dark or had much detail in the
-snapshot. Plain asphalt in daylight and a dim road whose markings show are both visible.
+A part of the image is hidden if it has no detail, and is either dark or has lost detail of the
+snapshot: much of it, or its markings and its brightness. Detail that is only darker than the
+surface around it may be a shadow, and does not count. Plain asphalt in daylight and a dim road
+whose markings show are both visible.
 journal/hidden-ground.md has the measurements behind the thresholds.
 """
 
 import math
-from typing import Final
+from typing import Final, NamedTuple
 
 import cv2
 import numpy as np
@@ -25,8 +27,16 @@ _MIN_SNAPSHOT_DETAIL: Final = 8.0
 # A plain cell's is at most this multiple of the image's median noise, kept within these levels.
 _NOISE_FACTOR, _PLAIN_DETAIL_RANGE = 2.5, (1.2, 2.5)
 _MAX_DARK_LEVEL: Final = 14
-# Of the image. A shadow or a parked car that the snapshot shows takes less detail with it.
+# Of the image. A parked car that the snapshot shows takes less detail with it.
 _MIN_LOST_DETAIL_SHARE: Final = 0.04
+# An area had a plain surface if this share of its cells was plain. No shadow on that surface has a
+# peak over _MAX_SHADOW_RATIO times its level.
+_MIN_SURFACE_SHARE, _MAX_SHADOW_RATIO = 0.25, 1.1
+_LIT_PERCENTILE: Final = 10  # of its gains in brightness, which are higher where a shadow has left
+_MIN_LOST_RATIO: Final = 2.0  # of the markings within an area's outline, to those that remain
+# A cover on such a surface hides this many cells of markings, has a new border of this many cells,
+# and changes the level by this factor against the rest of the image.
+_MIN_MARKING_COUNT, _MIN_BORDER_COUNT, _MIN_COVER_RATIO = 3, 4, 1.3
 _NEIGHBOURHOOD: Final = np.ones((3, 3), np.uint8)
 _CHECK_INTERVAL_S: Final = 0.25
 # A cell is hidden after the first time. Headlights pass within the second, which ends that.
@@ -36,24 +46,57 @@ _MIN_VISIBLE_SHARE: Final = 0.1  # of the ground, below which the camera is blin
 _GROWTH_INTERVAL_S: Final = 60.0  # Each change leaves the pole's ground unobserved for a while.
 
 
-def _measure_cells(image: Image) -> tuple[Floats, Floats, float]:
-    """Return each cell's detail and its mean grey level, and the median noise of image."""
+class _CellLevels(NamedTuple):
+    """The measurements of an image, by [row, column]."""
+
+    has_detail: _Cells
+    is_plain: _Cells
+    levels: Floats  # the mean grey level
+    peaks: Floats  # the highest grey level
+
+
+def _measure_cells(image: Image) -> _CellLevels:
     columns, rows = _GRID_SIZE
     size_px = columns * _CELL_SIZE_PX, rows * _CELL_SIZE_PX
     grey = cv2.cvtColor(image, cv2.COLOR_RGB2GRAY).astype(np.float32)
     reduced = cv2.resize(grey, size_px, interpolation=cv2.INTER_AREA)
     smooth = cv2.blur(reduced, (3, 3))
     noise = float(np.median(np.abs(reduced - smooth)))
-    details = np.abs(smooth - cv2.blur(reduced, (7, 7)))
     shape = rows, _CELL_SIZE_PX, columns, _CELL_SIZE_PX
-    levels = reduced.reshape(shape).mean(axis=(1, 3))
-    return details.reshape(shape).max(axis=(1, 3)), levels, noise
+    details = np.abs(smooth - cv2.blur(reduced, (7, 7))).reshape(shape).max(axis=(1, 3))
+    return _CellLevels(
+        details >= _MIN_SNAPSHOT_DETAIL,
+        details <= np.clip(_NOISE_FACTOR * noise, *_PLAIN_DETAIL_RANGE),
+        reduced.reshape(shape).mean(axis=(1, 3)),
+        smooth.reshape(shape).max(axis=(1, 3)),
+    )
 
 
 def _select_areas(is_marked: _Cells) -> NDArray[np.uint8]:
     """Return is_marked without the parts that are less than three cells wide."""
     opened = cv2.morphologyEx(is_marked.astype(np.uint8), cv2.MORPH_OPEN, _NEIGHBOURHOOD)
     return np.asarray(opened, np.uint8)
+
+
+def _is_covered(is_area: _Cells, cells: _CellLevels, snapshot: _CellLevels) -> bool:
+    """Return whether the connected plain cells of is_area hide what snapshot shows there."""
+    is_lost, is_surface = is_area & snapshot.has_detail, is_area & snapshot.is_plain
+    min_lost_count = _MIN_LOST_DETAIL_SHARE * is_area.size
+    if is_surface.sum() < _MIN_SURFACE_SHARE * is_area.sum():
+        return bool(is_lost.sum() >= min_lost_count)
+    gains = (cells.levels + 1) / (snapshot.levels + 1)
+    lit_gain, gain = np.percentile(gains[is_surface], [_LIT_PERCENTILE, 50])
+    lost_count = np.sum(is_lost & (lit_gain * snapshot.peaks > _MAX_SHADOW_RATIO * cells.levels))
+    hull = is_area.astype(np.uint8)
+    is_near = cv2.dilate(hull, _NEIGHBOURHOOD, iterations=2) > 0
+    cv2.fillConvexPoly(hull, cv2.convexHull(cv2.findNonZero(hull)), 1)
+    # A shadow has a border and changes the level too, but the markings in it remain.
+    kept_count = np.sum((hull > 0) & snapshot.has_detail & ~cells.is_plain)
+    if lost_count < max(_MIN_MARKING_COUNT, _MIN_LOST_RATIO * kept_count):
+        return False
+    border_count = np.sum(is_near & snapshot.is_plain & ~cells.is_plain)
+    ratio = gain / np.median(gains[~is_area]) if border_count >= _MIN_BORDER_COUNT else 1.0
+    return bool(lost_count >= min_lost_count or max(ratio, 1 / ratio) > _MIN_COVER_RATIO)
 
 
 class VisibilityMonitor:
@@ -65,7 +108,7 @@ class VisibilityMonitor:
 
     def __init__(self, snapshot: Image, ground: GroundProjection) -> None:
         self._ground = ground
-        self._has_detail = _measure_cells(snapshot)[0] >= _MIN_SNAPSHOT_DETAIL
+        self._snapshot = _measure_cells(snapshot)
         self._is_hidden = self._find_hidden_cells(snapshot)
         self._is_withdrawn = self._is_hidden.copy()  # from field_of_view_m
         self._agreed_s = np.full(self._is_hidden.shape, -math.inf)  # an image, with _is_hidden
@@ -112,12 +155,13 @@ class VisibilityMonitor:
         self._declared_s = time_s
 
     def _find_hidden_cells(self, image: Image) -> _Cells:
-        details, levels, noise = _measure_cells(image)
-        is_plain = details <= np.clip(_NOISE_FACTOR * noise, *_PLAIN_DETAIL_RANGE)
-        count, labels = cv2.connectedComponents(_select_areas(is_plain), connectivity=4)
+        cells, snapshot = _measure_cells(image), self._snapshot
+        count, labels = cv2.connectedComponents(_select_areas(cells.is_plain), connectivity=4)
         labels = np.asarray(labels, np.int64)
-        lost_counts = np.bincount(labels[self._has_detail], minlength=count)
-        is_covered = (labels > 0) & (lost_counts[labels] >= _MIN_LOST_DETAIL_SHARE * labels.size)
-        is_hidden = _select_areas(is_plain & (levels < _MAX_DARK_LEVEL)) | is_covered
+        lost_counts = np.bincount(labels[snapshot.has_detail], minlength=count)
+        is_hidden = _select_areas(cells.is_plain & (cells.levels < _MAX_DARK_LEVEL))
+        for label in 1 + np.flatnonzero(lost_counts[1:] >= _MIN_MARKING_COUNT):
+            if _is_covered(labels == label, cells, snapshot):
+                is_hidden[labels == label] = 1
         # The border of a hidden area looks like detail.
         return np.asarray(cv2.dilate(is_hidden, _NEIGHBOURHOOD), np.bool_)

@@ -2,9 +2,9 @@
 
 import av
 import numpy as np
+import pytest
 
 from tests.support.camera import add_noise, build_camera, draw_background, is_declared
-from tests.support.known_issues import check_precondition, mark_known_issue
 
 LEFT_M, RIGHT_M = 15 + 5j, 15 - 5j
 
@@ -20,8 +20,7 @@ def draw_asphalt():
 
 def find_later_field(tmp_path, snapshot, image):
     camera = build_camera(tmp_path, snapshot)
-    is_seen = [is_declared(camera.field_of_view_m.vehicles, item) for item in (LEFT_M, RIGHT_M)]
-    check_precondition(all(is_seen), "the snapshot shows both points")
+    assert all(is_declared(camera.field_of_view_m.vehicles, item) for item in (LEFT_M, RIGHT_M))
     for index in range(10):
         output = camera.process_frame(
             av.VideoFrame.from_ndarray(add_noise(image, index)), index / 2
@@ -29,17 +28,23 @@ def find_later_field(tmp_path, snapshot, image):
     return None if isinstance(output, str) else camera.field_of_view_m
 
 
-@mark_known_issue("plain asphalt has too little detail to lose")
-def test_covered_asphalt_is_unobserved(tmp_path):
+@pytest.mark.parametrize("level", [18, 170])
+def test_covered_asphalt_is_unobserved(tmp_path, level):
     covered = draw_asphalt()
-    covered[120:, :320] = 170
+    covered[120:, :320] = level
     field_m = find_later_field(tmp_path, draw_asphalt(), covered)
-    assert field_m is None or not is_declared(field_m.vehicles, LEFT_M)
+    assert not is_declared(field_m.vehicles, LEFT_M) and is_declared(field_m.vehicles, RIGHT_M)
 
 
-@mark_known_issue("the detail of a shadow counts as that of the ground")
 def test_vanished_shadow_leaves_the_road_observed(tmp_path):
     snapshot, dapples = draw_asphalt(), np.random.default_rng(0).integers(30, 100, (12, 20, 1))
     snapshot[220:340, :200] = dapples.repeat(10, axis=0).repeat(10, axis=1)
     field_m = find_later_field(tmp_path, snapshot, draw_asphalt())
-    assert field_m is not None and is_declared(field_m.vehicles, RIGHT_M)
+    assert field_m == build_camera(tmp_path).field_of_view_m
+
+
+def test_new_shadow_where_a_white_car_has_left_leaves_the_road_observed(tmp_path):
+    snapshot, shaded = draw_asphalt(), draw_asphalt()
+    snapshot[240:280, 60:130] = 230
+    shaded[110:, :320] //= 2
+    assert find_later_field(tmp_path, snapshot, shaded) == build_camera(tmp_path).field_of_view_m
