@@ -195,3 +195,9 @@ history was not compared, and a saturated server is a poor source of history.
 2. A standby that owns nothing still needs about 2 cores for 45 shards, and the tunnel 1. A server with 60% steal has no more, so its votes are late whatever their priority. Replicas do not move off such a server by themselves.
 3. CPU time is 2.6 times the limit, with a flat profile ([frame-path-budget.md](frame-path-budget.md)).
 4. A valid run needs 40 load machines without a stall of 250 ms in five minutes, which shared VMs did not give us in eight runs.
+
+## With the rule of two proofs
+
+Question: a replica now publishes only once it has two durable proofs of a decision. What does that cost at 13,500 intersections when a zone is lost, and what is the largest item now?
+One machine holds a seventh of that load, and has neither the tunnel's cost per packet nor servers of unequal speed. Eight earlier runs were invalid, so we also ask why load machines lag:
+`machine_counters.py` now lists the periods in which the host did not run a core.
