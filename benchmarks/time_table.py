@@ -24,14 +24,20 @@ from polefuse.constants import FRAMES_PER_SECOND
 FRAMES_PER_REQUEST, CONCURRENT_SECTORS = 300, 16
 PHASES = "closed", "proposed", "decided", "published"
 STAGES = "collect", "fuse", "commit", "publish"
+REPLICA_COLUMNS = "first_replica", "second_replica", "third_replica"
 Columns = dict[str, np.ndarray]
 
 
-def flatten_explanation(item: FrameExplanation) -> dict[str, float | None]:
+def flatten_explanation(item: FrameExplanation, nodes: list[int]) -> dict[str, float | None]:
+    """nodes has the shard's replicas."""
     author = item.traces.get(item.author_node) if item.author_node is not None else None
     abstains = max(sum(trace.abstain_counts.values()) for trace in item.traces.values())
     writes_ms = sorted(trace.vote_write_ms or 0 for trace in item.traces.values())
+    voters = [trace for node, trace in item.traces.items() if node != item.author_node]
     return {
+        **dict(zip(REPLICA_COLUMNS, nodes, strict=False)),
+        "voter_core_wait": min((trace.core_wait_ms or 0 for trace in voters), default=None),
+        "longest_vote": writes_ms[-1],
         "sector": item.sector,
         "frame": item.frame,
         "owner": item.owner_node,
@@ -59,7 +65,9 @@ def fetch_traces(site: Path, first_s: int, duration_s: int, output_path: Path) -
                 for start in range(0, len(frames), FRAMES_PER_REQUEST):
                     batch = frames[start : start + FRAMES_PER_REQUEST]
                     source = client.connection, sector.id, sector.replicas
-                    rows.extend(map(flatten_explanation, await explain_frames(*source, batch)))
+                    items = await explain_frames(*source, batch)
+                    nodes = [replica.node for replica in sector.replicas]
+                    rows.extend(flatten_explanation(item, nodes) for item in items)
 
         await asyncio.gather(*(fetch_sectors() for _ in range(CONCURRENT_SECTORS)))
 
@@ -94,6 +102,7 @@ def print_stages(rows: Columns) -> None:
         "Publish": rows["publish"],
         "Total": rows["published"],
         "  of which the author had no core": rows["core_wait"],
+        "  of which the best voter had no core": rows["voter_core_wait"],
         "  longest timer lag of the author": rows["timer_lag"],
     }
     p90_ms, p99_ms = np.percentile(rows["published"], [90, 99])

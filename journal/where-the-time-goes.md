@@ -201,3 +201,8 @@ history was not compared, and a saturated server is a poor source of history.
 Question: a replica now publishes only once it has two durable proofs of a decision. What does that cost at 13,500 intersections when a zone is lost, and what is the largest item now?
 One machine holds a seventh of that load, and has neither the tunnel's cost per packet nor servers of unequal speed. Eight earlier runs were invalid, so we also ask why load machines lag:
 `machine_counters.py` now lists the periods in which the host did not run a core.
+
+### Which core a worker gets
+
+Question: in that run, the worker on the core that handles the network shed most. Loopback has no such core, so only separate machines can say whether other cores per server, or no pinning, remove that.
+Two groups of three servers with a sixth of the site each have the same load per core.
