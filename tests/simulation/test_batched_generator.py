@@ -2,24 +2,28 @@
 
 import json
 import time
+from unittest.mock import Mock
 
 import psutil
 import pyarrow.parquet as pq
 import pytest
 
 from polefuse.codec.bundle import load_bundle
-from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.pole.views import ViewMonitor
 from polefuse.simulation import pole_fleet
 from polefuse.simulation.batched.fleet import BatchedFleet
+from polefuse.simulation.batched.host import run_batched_poles
 from polefuse.simulation.batched.shared_world import TrackedViewRing, group_sectors
 from polefuse.simulation.preparation import create_world
 from polefuse.simulation.radio.datagrams import LOST_NS, concatenate_datagrams
+from polefuse.simulation.real.fault_board import FaultBoard
 from polefuse.simulation.recording.datagrams import DatagramRecorder
 from polefuse.simulation.scenario import RebootPoles
 from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.virtual.contexts import build_virtual_contexts
 from polefuse.simulation.virtual.sector_simulation import SectorSimulation
 from polefuse.wire.hello import parse_hello
@@ -117,6 +121,21 @@ def test_only_sectors_with_equal_size_and_traffic_share_a_world():
         len(create_world(scenario, key).advance_frame().truth_objects["id"]) for key in (0, 1)
     ]
     assert counts[0] > 3 * counts[1]
+
+
+def test_writing_the_records_after_the_run_is_no_lag(monkeypatch):
+    scenario = parse_scenario({"site": {"intersections": 2, "intersections_per_sector": 1}})
+    contexts = build_virtual_contexts(scenario, load_bundle(scenario.model.bundle))
+    clock = Mock(return_value=max(context.end_ns for context in contexts))
+    monkeypatch.setattr(SectorContext, "read_time_ns", clock)
+
+    def take_one_second():
+        clock.return_value += SECOND_NS
+
+    records, queue = RecordBuffer(), Mock(finish_producer=take_one_second)
+    rings = dict.fromkeys((0, 1), Mock())
+    run_batched_poles(contexts, rings, FaultBoard(), queue, dict.fromkeys((0, 1), records))
+    assert records.get_table("generator_lag")["lag_ns"].to_pylist() == [0, 0]
 
 
 def test_slow_sensors_are_refused():

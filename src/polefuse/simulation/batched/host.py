@@ -47,12 +47,11 @@ class _SectorHost:
         return self._loop.get_next_time_ns() - self._loop.now_ns
 
     def finish_records(self) -> None:
-        self._record_pole_lag()  # The run may have ended during a stall of this process.
         self._relay.finish_log()
         self._pole_lag.flush()
         self._radio_lag.flush()
 
-    def _record_pole_lag(self) -> None:
+    def record_pole_lag(self) -> None:
         now_ns = self._context.read_time_ns()
         self._pole_lag.record_lag(now_ns, now_ns - self._pole_time_ns)
 
@@ -69,7 +68,7 @@ class _SectorHost:
             for node in set(uplink.table["node"].tolist()) - self._routed_nodes:
                 self._add_route(node)
             self._relay.send_uplink(uplink)
-        self._record_pole_lag()
+        self.record_pole_lag()
         self._pole_time_ns = end_ns
         if end_ns < self._context.end_ns:  # The world has no later frames.
             self._schedule_step()
@@ -103,5 +102,8 @@ def run_batched_poles(
         start_ns = time.monotonic_ns()
         wait_ns = max(min([host.run_due_work() for host in hosts]), DELIVERY_INTERVAL_NS)
         time.sleep(max(start_ns + wait_ns - time.monotonic_ns(), 0) / SECOND_NS)
+    # The run may have ended during a stall of this process. Writing the records afterwards is none.
+    for host in hosts:
+        host.record_pole_lag()
     for host in hosts:
         host.finish_records()
