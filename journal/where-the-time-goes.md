@@ -202,6 +202,59 @@ Question: a replica now publishes only once it has two durable proofs of a decis
 One machine holds a seventh of that load, and has neither the tunnel's cost per packet nor servers of unequal speed. Eight earlier runs were invalid, so we also ask why load machines lag:
 `machine_counters.py` now lists the periods in which the host did not run a core.
 
+We used `3e5e9179`, took the first 18 server VMs as they came, and played a rehearsal of 45 s on 40 load VMs. Half of those ran idle-priority busy loops, which we hoped would keep their cores from halting.
+That was wrong: the median lag at p99 rose from 8 to 13 ms. The 30 load VMs with the least lag then played seed 46101 for 300 s, with a zone cut off and without power from 104 to 164 s. One of its servers returned empty.
+The VMs were a mix of Zen 3 and Zen 4, and AVX-512 was masked on all, so CPU times cannot be compared with the earlier sets.
+
+**Both runs are invalid.** In the rehearsal, 3 of 40 load machines lagged. In the main run, 5 of 30 did, and one never started, because the rehearsal had changed a budget in its site file. So 3% of the sectors had no poles.
+
+| | Rehearsal, no fault, 34 reports fetched | Main run | Its 24 valid load machines | Limit or target |
+|---|--:|--:|--:|--:|
+| Late or missing | 0.054% | 38,925 of 39.15 million, or 0.10% | 0.085% | 0 |
+| `overload` and `failover` abstains | 0.41% | 0.42% | 0.44% | Under 0.1% |
+| Lost or different, of all rereads | 0 | 0 of 118 million | | 0 |
+| Latency at the subscribers: median, p99 and slowest, ms | 93, 195, 317 | 94, 196, 603 | 93, 196, 603 | 51, 131 |
+| CPU time per result, ms | 0.48 | 0.49 | | 0.15 |
+| Steal of the servers: mean and worst | 3%, 12% | 3%, 17% | | |
+| Lag of the poles at p99 on the median and the worst machine, ms | 11, 83 | 10, 158 | 10, 25 | 50 |
+
+| Phase ends, ms after capture | After the return: p50 | p99 | Half of the machines | 90% | Last | Without the zone: p50 | p99 | Half | 90% | Last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Uploads collected | 56 | 136 | 120 | 136 | 146 | 45 | 125 | 115 | 125 | 136 |
+| Fused and proposed | 69 | 152 | 133 | 152 | 169 | 59 | 144 | 128 | 145 | 159 |
+| Published, under 1 ms after the commit | 93 | 187 | 158 | 186 | 208 | 90 | 193 | 162 | 192 | 214 |
+
+| Mean ms of a shard's frame | After the return: fastest 90% | Slowest 1% | Without the zone: fastest 90% | Slowest 1% |
+|---|--:|--:|--:|--:|
+| Planned wait for the radio | 45 | 59 | 43 | 57 |
+| Further wait for uploads, the relay or the worker | 13 | 75 | 5 | 66 |
+| Fusion | 13 | 24 | 13 | 25 |
+| Commit, and at most this much of it on disks | 22, 7 | 49, 24 | 28, 10 | 65, 26 |
+| During all that, the author's worker was runnable without a core | 13 | 75 | 19 | 100 |
+
+| Share of the servers' cores | Computing | System calls | Tunnel and other programs | Steal | Disk wait | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| After the return | 39% | 6% | 18% | 4% | 1% | 34% |
+| Without the zone | 50% | 7% | 18% | 3% | 1% | 23% |
+
+**Why the last were last.** These figures cover the 180 shards whose load machines had no steal. They had 392 late frames.
+
+- **They ran on the core that handles the network.** Every VM receives on core 6 and sends on core 7, which took 19 and 11 points more system time than the others. Placement gives 90% of the shards the same worker index on
+  all three servers, to save connections, and each worker was pinned to the core of its index. So all replicas of those shards were slow, and role balancing had nowhere to go. Earlier tables averaged over a server's cores, and hid this.
+
+  | Author, after the first 108 s | Frames | Late | Shed results | Mean wait for a core | Median fusion |
+  |---|--:|--:|--:|--:|--:|
+  | Workers 0 to 5 | 265,572 | 94 | 4,061 | 13 ms | 12 ms |
+  | Worker 6 | 37,165 | 160 | 87,593 | 53 ms | 20 ms |
+  | Worker 7 | 42,683 | 37 | 6,388 | 29 ms | 16 ms |
+
+- **A replica had over 20% steal** in 31% of the late frames, against 9% of all. A stall of a VM for over 40 ms explains only 1%, so the last section's first obstacle was a wrong guess.
+- **A late close leaves no reserve.** Of the frames that closed after 120 ms, 1.6% were late and 6.5% were shed. Of those that closed before 60 ms, under 0.01% were either.
+- The zone's return made more frames late than its loss: 69 against 47, in 10 s each.
+
+**Why load machines lag.** Four had 8 to 45% steal for minutes, after 0 to 4% in the rehearsal, so a choice of machines cannot prevent it. The fifth, and one of the rehearsal, never lagged:
+the generator [counted the writing of its records as lag](bug-record-writing-counted-as-lag.md).
+
 ### Which core a worker gets
 
 Question: in that run, the worker on the core that handles the network shed most. Loopback has no such core, so only separate machines can say whether other cores per server, or no pinning, remove that.
