@@ -140,21 +140,30 @@ def install_timers(directory):
                 wrap = wrap_generator if inspect.isgeneratorfunction(function) else wrap_function
                 setattr(*found, wrap(stage, function))
     loop_clock = time.pthread_getcpuclockid(threading.get_ident())
+    process = psutil.Process()
+
+    def read_totals():
+        loop_ns = time.clock_gettime_ns(loop_clock)
+        totals[LOOP_STAGE] = loop_ns - child_times_ns[0]
+        totals[THREAD_STAGE] = time.process_time_ns() - loop_ns - time.thread_time_ns()
+        # Linux reports the main thread's count for the process.
+        totals[f"{LOOP_STAGE}:calls"] = loop_count = process.num_ctx_switches().voluntary
+        process_count = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
+        own_count = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+        totals[f"{THREAD_STAGE}:calls"] = process_count - loop_count - own_count
+        return totals
+
+    start_sampling(directory, read_totals)
+
+
+def start_sampling(directory, read_totals):
+    """Append the result of read_totals to this process's file in directory every second."""
 
     def write_samples():
-        process = psutil.Process()
         while True:
             time.sleep(1)
-            loop_ns = time.clock_gettime_ns(loop_clock)
-            totals[LOOP_STAGE] = loop_ns - child_times_ns[0]
-            totals[THREAD_STAGE] = time.process_time_ns() - loop_ns - time.thread_time_ns()
-            # Linux reports the main thread's count for the process.
-            totals[f"{LOOP_STAGE}:calls"] = loop_count = process.num_ctx_switches().voluntary
-            process_count = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
-            own_count = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
-            totals[f"{THREAD_STAGE}:calls"] = process_count - loop_count - own_count
             with Path(directory, f"{os.getpid()}.jsonl").open("a") as file:
-                print(json.dumps([time.time(), dict(totals)]), file=file)
+                print(json.dumps([time.time(), dict(read_totals())]), file=file)
 
     threading.Thread(target=write_samples, daemon=True).start()
 
@@ -164,16 +173,19 @@ def read_rates(directory, start_s, end_s):
     rates = Counter()
     for path in directory.glob("*.jsonl"):
         samples = map(json.loads, path.read_text().splitlines())
-        (first_s, first), *_, (last_s, last) = (s for s in samples if start_s <= s[0] <= end_s)
+        if len(samples := [item for item in samples if start_s <= item[0] <= end_s]) < 2:
+            continue  # a killed node
+        (first_s, first), *_, (last_s, last) = samples
         rates.update({key: (last[key] - first.get(key, 0)) / (last_s - first_s) for key in last})
     return rates
 
 
-def measure_stages(directory):
+def measure_stages(directory, module="benchmarks.server_stages"):
+    """Play a run whose workers call the install_timers of module. Return rates and the report."""
     program = (
         "import os, sys\n"
-        "if 'serve' in sys.orig_argv:\n"
-        "    from benchmarks.server_stages import install_timers\n"
+        "if {'serve', 'polefuse.simulation.real.faulty_node'} & {*sys.orig_argv}:\n"
+        f"    from {module} import install_timers\n"
         f"    os.register_at_fork(after_in_child=lambda: install_timers({str(directory)!r}))\n"
     )
     output = directory / "run"

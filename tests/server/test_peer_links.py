@@ -1,11 +1,14 @@
 import asyncio
 import gc
 import ssl
+import time
+from types import SimpleNamespace
 
 import pytest
 import uvloop
 
 from polefuse.config.site_directory import write_site_directory
+from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.server.runtime.environment import NodeEnvironment
 from tests.support.process_cluster import load_tls_contexts
 from tests.support.server import peer_links
@@ -174,3 +177,29 @@ def test_node_that_listens_on_a_secondary_address_exchanges_datagrams(directory)
             await wait_until(are_confirmed)
 
     uvloop.run(wait_for_channels())
+
+
+def test_periodic_message_waits_a_frame_period_for_another_one(directory, monkeypatch):
+    clock = SimpleNamespace(monotonic_ns=lambda: now_ns)
+    now_ns = time.monotonic_ns()
+    monkeypatch.setattr("polefuse.server.network.peer_links.time", clock)
+
+    async def exchange_messages():
+        nonlocal now_ns
+        network = FilteredNetwork(blocks_datagrams=True)
+        async with open_links(directory, environment=network) as (client, _, messages):
+            await wait_until(lambda: client.is_connected(SERVER))
+            for payload in (b"shared", b"alone"):
+                network.stream_byte_count = 0
+                client.queue_message(SERVER, 7, payload, is_bulk=False, is_periodic=True)
+                now_ns += FRAME_PERIOD_NS - 1
+                client.flush_messages()
+                assert network.stream_byte_count == 0
+                if payload == b"shared":
+                    send_message(client, SERVER, b"vote")
+            now_ns += 1
+            client.flush_messages()
+            await wait_until(lambda: len(messages) == 3)
+            return [item[3] for item in messages]
+
+    assert uvloop.run(exchange_messages()) == [b"shared", b"vote", b"alone"]

@@ -44,7 +44,8 @@ class FrameSet:
 
     def list_ranges(self) -> list[tuple[int, int]]:
         """Return the (start, stop) ranges in ascending order."""
-        return list(zip(self.bounds[::2], self.bounds[1::2], strict=True))
+        bounds = iter(self.bounds)
+        return [(start, next(bounds)) for start in bounds]
 
     def subtract(self, other: "FrameSet") -> "FrameSet":
         """Return the frames that are in this set and not in other."""

@@ -138,11 +138,11 @@ class ConfigurationGossip:
         if self._announced_decisions != frozenset(missed_decisions):
             self._announced_decisions, self._is_announcement_due = frozenset(missed_decisions), True
         # A repetition shares its packets, and the peer's wake-up, with the balancer's report.
-        self._is_announcement_due |= check_count % _CHECKS_PER_ANNOUNCEMENT == 0
-        if self._is_announcement_due and (announcement := self._build_announcement()):
-            self._is_announcement_due = False
+        is_due = self._is_announcement_due or check_count % _CHECKS_PER_ANNOUNCEMENT == 0
+        if is_due and (announcement := self._build_announcement()):
             for peer in filter(self._links.is_connected, self._peers):
-                self._queue_message(peer, announcement)
+                self._queue_message(peer, announcement, is_periodic=not self._is_announcement_due)
+            self._is_announcement_due = False
         self._publish_revision()
         sources: list[_Source] = [frozenset(missed_decisions)] if missed_decisions else []
         sources += self._list_source_peers()
@@ -209,10 +209,11 @@ class ConfigurationGossip:
             or item.revocations_checksum not in ("", configuration.revocations_checksum)
         )
 
-    def _queue_message(self, peer: Replica, message: GossipMessage) -> None:
+    def _queue_message(
+        self, peer: Replica, message: GossipMessage, is_periodic: bool = False
+    ) -> None:
         if self._context.environment.can_send_to_peer(peer.node):
             payload = msgspec.msgpack.encode(message)
-            is_periodic = isinstance(message, Announcement)
             self._links.queue_message(
                 peer, GOSSIP_SECTOR, payload, is_bulk=False, is_periodic=is_periodic
             )

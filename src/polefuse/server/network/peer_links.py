@@ -20,7 +20,7 @@ from typing import Final, NamedTuple, cast
 
 from polefuse.config.certificates import format_peer_name
 from polefuse.config.site import Node, Replica
-from polefuse.constants import PEER_PROTOCOL_VERSION
+from polefuse.constants import FRAME_PERIOD_NS, PEER_PROTOCOL_VERSION
 from polefuse.errors import InputError
 from polefuse.logs import abort_worker, log_info, log_warning
 from polefuse.name_resolution import resolve_host
@@ -282,6 +282,8 @@ class PeerLinks:
         self._connections: set[_Connection] = set()
         self._connections_by_key: dict[tuple[int, int, bool], _Connection] = {}
         self._unflushed: set[_Connection] = set()
+        self._deferred: dict[Replica, list[SectorMessage]] = {}
+        self._deferral_end_ns = 0
         self._connectors: dict[tuple[Node, int, bool], asyncio.Task[None]] = {}
         self._peer_connected = asyncio.Event()
         self._hosts: dict[int, str] = {}  # by node ID, like the next one
@@ -344,8 +346,27 @@ class PeerLinks:
     def queue_message(
         self, peer: Replica, sector: int, payload: bytes, is_bulk: bool, is_periodic: bool = False
     ) -> None:
-        """Append a message to the next flush_messages, or drop it if peer cannot take it."""
-        is_periodic = is_periodic or is_heartbeat(payload)
+        """Append a message to the next flush_messages, or drop it if peer cannot take it.
+
+        One that is_periodic waits for the next other message to peer, whose block and wake-up it
+        then shares, or else for the first flush_messages after a frame period.
+        """
+        if is_periodic and not is_bulk:
+            if not self._deferred:
+                self._deferral_end_ns = time.monotonic_ns() + FRAME_PERIOD_NS
+            self._deferred.setdefault(peer, []).append((sector, payload))
+            return
+        if self._deferred and not is_bulk:
+            self._queue_deferred(peer)
+        self._route_message(peer, sector, payload, is_bulk, is_heartbeat(payload))
+
+    def _queue_deferred(self, peer: Replica) -> None:
+        for sector, payload in self._deferred.pop(peer, ()):
+            self._route_message(peer, sector, payload, is_bulk=False, is_periodic=True)
+
+    def _route_message(
+        self, peer: Replica, sector: int, payload: bytes, is_bulk: bool, is_periodic: bool
+    ) -> None:
         if not is_bulk and self._endpoint.queue_message(
             (peer.node, peer.worker), sector, payload, is_periodic
         ):
@@ -361,7 +382,10 @@ class PeerLinks:
 
     def flush_messages(self) -> int:
         """Send what is queued or due, and return the monotonic time of the next required call."""
-        for peer, burst in self._endpoint.take_bursts(time.monotonic_ns()):
+        now_ns = time.monotonic_ns()
+        while self._deferred and now_ns >= self._deferral_end_ns:
+            self._queue_deferred(next(iter(self._deferred)))
+        for peer, burst in self._endpoint.take_bursts(now_ns):
             self._burst_senders[peer](burst)
         while self._unflushed:
             self._unflushed.pop().flush_messages()
