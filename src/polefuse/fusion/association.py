@@ -114,7 +114,8 @@ def _score_block(workspace: Workspace, slot_indices: Vector, rows: Vector, count
     slot = load_fields(table.slots, slot_indices, "estimate", "mean_log_odds")
     token = load_fields(tokens, rows, "x_m", "class_ratios")
     odds = select_lanes(lanes < count, compute_pair_odds(slot, token, table.parameters[0]), 0.0)
-    has_rules = lacks_velocity(slot) | (table.parameters[0].reads_detections > 0)
+    has_rules = (odds > MIN_PAIR_ODDS) & (table.parameters[0].reads_detections > 0)
+    has_rules |= lacks_velocity(slot)
     lane_mask = pack_mask(has_rules & (lanes < count))
     while lane_mask:
         lane = find_lowest_bit(lane_mask)
@@ -129,7 +130,8 @@ def _score_pairs(workspace: Workspace, rows: NDArray[np.int32], pair_count: int)
     """Write the plausible pairs among pair_count nearby_pairs to candidates, and count them."""
     pairs, count = workspace.nearby_pairs, 0
     for start in range(0, pair_count, LANE_COUNT):
-        for code in pairs.codes[start + LANE_COUNT : min(start + 2 * LANE_COUNT, pair_count)]:
+        first = start + LANE_COUNT * (start > 0)
+        for code in pairs.codes[first : min(start + 2 * LANE_COUNT, pair_count)]:
             prefetch_moments(workspace.table.slots, code >> _LANE_BITS)
         is_used = start + get_lane_indices() < pair_count
         codes, keys = load_vector(pairs.codes, start), load_vector(pairs.token_keys, start)
@@ -146,6 +148,7 @@ def _score_pairs(workspace: Workspace, rows: NDArray[np.int32], pair_count: int)
             pair.token_key = pairs.token_keys[source]
             pair.token_row = rows[pair.token_key]
             pairs.slot_numbers[pair.slot_index] = count
+            prefetch_links(workspace.table.links, np.int64(pair.slot_index).item())
             count += 1
     return count
 
@@ -164,7 +167,6 @@ def _match_tokens(workspace: Workspace, rows: NDArray[np.int32], first_id: int) 
         has_foreign_token |= (token.is_suspect != 0) | (token.survey_variance_m2 > 0)
         sensor = (token.pole_row & MAX_GROUP_POLES - 1) * SENSORS_PER_POLE + token.sensor_index
         pair.slot_key = sensor * len(pairs) + workspace.nearby_pairs.slot_numbers[pair.slot_index]
-        prefetch_links(table.links, np.int64(pair.slot_index).item())
     if first_id != _ANY_ID:
         for pair in pairs:
             slot, pairs[count] = table.slots[pair.slot_index], pair

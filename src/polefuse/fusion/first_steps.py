@@ -61,17 +61,15 @@ def has_unsent_sighting(table: SlotTable, pole: Record, slot_index: int, token: 
     Two detections of one image are two road users. Feature tokens of one object can be further
     apart, so they count only for a slot that lacks a velocity.
     """
-    if not (table.parameters[0].reads_detections > 0 or lacks_velocity(table.slots[slot_index])):
+    slot, unsent_mask = table.slots[slot_index], pole.alive_mask & ~pole.sent_mask
+    if not (unsent_mask and (table.parameters[0].reads_detections > 0 or lacks_velocity(slot))):
         return False
-    slot, link_index = table.slots[slot_index], find_link(table.slots[slot_index], token.pole_row)
-    if link_index == NO_LINK:
+    link_index, (x_m, y_m) = find_link(slot, token.pole_row), predict_position(slot, token)
+    is_step = (token.x_m - x_m) ** 2 + (token.y_m - y_m) ** 2 >= MIN_STEP_M**2
+    if link_index == NO_LINK or not is_step:  # The link is seldom in the cache, so it is read last.
         return False
     link = get_link(table.links, slot_index, link_index)
-    is_unsent = (pole.alive_mask & ~pole.sent_mask) >> link.token_index & 1
-    if not is_unsent & link.sensor_mask >> token.sensor_index:
-        return False
-    x_m, y_m = predict_position(slot, token)
-    return bool((token.x_m - x_m) ** 2 + (token.y_m - y_m) ** 2 >= MIN_STEP_M**2)
+    return bool(unsent_mask >> link.token_index & 1 & link.sensor_mask >> token.sensor_index)
 
 
 @internal_kernel

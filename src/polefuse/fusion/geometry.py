@@ -35,9 +35,15 @@ def normalize_vector(x: Value, y: Value) -> tuple[Value, Value]:
 
 
 @internal_kernel
+def measure_square(vector: complex) -> float:
+    """Return the squared length of vector."""
+    return vector.real * vector.real + vector.imag * vector.imag
+
+
+@internal_kernel
 def measure_length(vector: complex) -> float:
     """Return abs(vector), without the call of hypot, which takes ten times as long."""
-    return math.sqrt(vector.real * vector.real + vector.imag * vector.imag)
+    return math.sqrt(measure_square(vector))
 
 
 @internal_kernel

@@ -159,12 +159,13 @@ def _restart_motion(table: SlotTable, history: Record, entry: int, velocity_m_s:
 def correct_steps(history: Record, table: SlotTable, grid: SlotGrid, tokens: RecordArray) -> None:
     """Correct the slots whose newest token is in history, before a pole's tokens are assigned."""
     frame = table.counters[0].frame
-    for entry in range(min(history.count, _RING_SIZE) * (len(tokens) > 0)):
+    is_slow = (
+        _MIN_INTERVAL_FRAMES <= count_frames(history.image_frame, frame) <= MAX_INTERVAL_FRAMES
+    )
+    for entry in range(min(history.count, _RING_SIZE) * (is_slow and len(tokens) > 0)):
         slot = table.slots[history.slot_indices[entry]]
-        is_newest = slot.update_frame == history.frames[entry] == history.image_frame
-        is_newest &= slot.is_active and slot.object_id == history.object_ids[entry]
-        frame_count = count_frames(slot.update_frame, frame)
-        if not (is_newest and _MIN_INTERVAL_FRAMES <= frame_count <= MAX_INTERVAL_FRAMES):
+        is_newest = history.image_frame == history.frames[entry] == slot.update_frame
+        if not (is_newest and slot.is_active and slot.object_id == history.object_ids[entry]):
             continue
         velocity_m_s = _find_velocity(history, entry, tokens, frame)
         correction_m_s = abs(velocity_m_s - complex(slot.state[VX], slot.state[VY]))

@@ -13,17 +13,25 @@ from numpy.typing import DTypeLike, NDArray
 
 from polefuse.jit import internal_kernel
 from polefuse.simd.vectors import (
+    FLOAT_TYPE,
     INTEGER_TYPE,
     LANE_COUNT,
     LLVM_TYPES,
     Vector,
     define_intrinsic,
     emit_call,
+    emit_shuffle,
     get_lane_indices,
     promote_types,
 )
 
 _CACHE_LINE_BYTES = 64
+
+
+def build_padded_dtype(fields: list[Any]) -> np.dtype[Any]:
+    """Return an aligned structured dtype whose size is a multiple of a cache line."""
+    size = -np.dtype(fields, align=True).itemsize % _CACHE_LINE_BYTES
+    return np.dtype([*fields, *[("padding", np.uint8, (size,))] * (size > 0)], align=True)
 
 
 def allocate_aligned(count: int, dtype: DTypeLike) -> NDArray[Any]:
@@ -90,6 +98,34 @@ def store_vector(typing_context: Any, array: Any, start: Any, vector: Any) -> An
         builder.store(values[2], builder.bitcast(address, values[2].type.as_pointer()), align=1)
 
     return types.none(array, types.int64, promote_types(array.dtype)), generate_code
+
+
+def _emit_short_pointer(context: Any, builder: Any, array_type: Any, array: Any) -> Any:
+    data = emit_data_pointer(context, builder, array_type, array)
+    return builder.bitcast(data, ir.VectorType(ir.FloatType(), array_type.nitems).as_pointer())
+
+
+@define_intrinsic
+def load_short_array(typing_context: Any, array: Any) -> Any:
+    """Return a record's float32 array of at most LANE_COUNT elements, followed by zeros."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        vector = builder.load(_emit_short_pointer(context, builder, array, values[0]), align=1)
+        lanes = [min(lane, array.nitems) for lane in range(LANE_COUNT)]
+        return emit_shuffle(builder, vector, vector.type(None), lanes)
+
+    return FLOAT_TYPE(array), generate_code
+
+
+@define_intrinsic
+def store_short_array(typing_context: Any, array: Any, vector: Any) -> Any:
+    """Set what load_short_array returns."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        vector = emit_shuffle(builder, values[1], values[1], list(range(array.nitems)))
+        builder.store(vector, _emit_short_pointer(context, builder, array, values[0]), align=1)
+
+    return types.none(array, FLOAT_TYPE), generate_code
 
 
 @define_intrinsic

@@ -21,6 +21,8 @@ class Reference(structref.StructRefProxy):  # type: ignore[misc]
     """A NamedTuple of arrays behind one pointer."""
 
     value: Any  # readable inside kernels only
+    # Each call of a kernel reads this twice. The base class's property is a Python function.
+    _numba_type_ = structref.StructRefProxy._type
 
 
 structref.define_proxy(Reference, _ReferenceType, ["value"])

@@ -4,7 +4,7 @@ import math
 from typing import Final, NamedTuple
 
 from polefuse.constants import BUS, PEDESTRIAN
-from polefuse.fusion.geometry import measure_length
+from polefuse.fusion.geometry import measure_length, measure_square
 from polefuse.fusion.slots import VX, VY, Record
 from polefuse.jit import internal_kernel
 
@@ -39,7 +39,7 @@ def compare_bodies(
         sigma_m = parameters.small_body_sigma_m
     # Poles differ in their timing, which displaces a road user along its velocity only.
     lead_m = parameters.body_timing_s * complex(slot.state[VX], slot.state[VY])
-    share = (offset_m * lead_m.conjugate()).real / (measure_length(lead_m) ** 2 + 1e-6)
+    share = (offset_m * lead_m.conjugate()).real / (measure_square(lead_m) + 1e-6)
     offset_m -= min(max(share, -1.0), 1.0) * lead_m
     gap_m = measure_length(offset_m) - width_m
     if slot.has_axis and min(first.class_index, second.class_index) <= BUS:

@@ -23,11 +23,23 @@ from polefuse.fusion.slots import (
     count_frames,
 )
 from polefuse.jit import internal_kernel
+from polefuse.simd.arrays import load_short_array, load_vector, store_short_array
+from polefuse.simd.functions import compute_exp
+from polefuse.simd.lanes import find_largest_lane
+from polefuse.simd.vectors import (
+    LANE_COUNT,
+    find_lowest_bit,
+    get_lane_indices,
+    pack_mask,
+    sum_lanes,
+)
 
 # A label's log-likelihoods count in this unit, which is their range without a fit.
 _LABEL_LOG_LIKELIHOOD: Final = 3.0
 _MAX_LABEL_WEIGHT_S: Final = 0.25  # so that a slow sensor's single label is soon outweighed
-_LOG_PRIOR: Final = 0.3 * np.log(CLASS_PRIOR)
+_LOG_PRIOR: Final = np.array(  # one class per lane
+    [*0.3 * np.log(CLASS_PRIOR), *[-np.inf] * (LANE_COUNT - CLASS_COUNT)], np.float32
+)
 _SCORE_SLOPE: Final = 3.0  # a detector must label every candidate, also one that it doubts
 _LOW_SCORE_MARGIN: Final = 0.67  # a token this far below its view's mean log-odds counts half
 _MIN_STEADY_LABEL_S: Final = 0.15
@@ -103,18 +115,18 @@ def _compute_reliability(view: Record) -> float:
 def estimate_class(state: ModelState, slot: Record, index: int, frame: int) -> None:
     """Set the class_probabilities and the class_index of slot index."""
     belief, parameters, estimate = state.beliefs[index], state.parameters[0], slot.estimate
-    views, logits = state.views[index, : belief.view_count], estimate.class_probabilities
+    views, classes = state.views[index, : belief.view_count], get_lane_indices()
     best_reliability, radar_total = 1e-6, 0.0
     for view in views:
-        view.reliability = _compute_reliability(view) if view.score_weight > 0 else 0.0
+        if view.score_weight > 0 and (view.token_frame == frame or view.reliability == 0):
+            view.reliability = _compute_reliability(view)
         best_reliability = max(best_reliability, view.reliability)
         radar_total += view.sensor_row % SENSORS_PER_POLE * view.reliability
     age_s = count_frames(belief.birth_frame, frame) * FRAME_PERIOD_S
-    for class_index in range(CLASS_COUNT):
-        logits[class_index] = _LOG_PRIOR[class_index]
+    logits = load_vector(_LOG_PRIOR, 0)
     if belief.seed_class_index != NO_CLASS:
         seed_evidence = parameters.class_evidence * math.exp(-age_s / parameters.seed_time_s)
-        logits[belief.seed_class_index] += seed_evidence
+        logits += (classes == belief.seed_class_index) * seed_evidence
     for view in views:
         if view.score_weight == 0:
             continue
@@ -124,21 +136,16 @@ def estimate_class(state: ModelState, slot: Record, index: int, frame: int) -> N
         scale /= parameters.class_saturation_s
         if view.sensor_row % SENSORS_PER_POLE:
             weight *= parameters.radar_class_weight / max(radar_total / best_reliability, 1.0)
-        for class_index in range(CLASS_COUNT):
-            saturation = math.sqrt(-scale * view.label_evidence[class_index])
-            logits[class_index] -= parameters.class_evidence * weight * saturation
+        saturation = math.sqrt(-scale * load_short_array(view.label_evidence))
+        logits -= parameters.class_evidence * weight * saturation
     speed_m_s = (
         measure_length(complex(slot.state[VX], slot.state[VY])) - 2 * estimate.along_sigma_m_s
     )
     if belief.token_count >= _MIN_SPEED_TOKEN_COUNT:
-        logits[PEDESTRIAN] -= _SPEED_SLOPE * max(speed_m_s - _MAX_RUNNING_SPEED_M_S, 0.0)
-    best_index, total = 0, 0.0
-    for class_index in range(CLASS_COUNT):
-        best_index = class_index if logits[class_index] > logits[best_index] else best_index
-    largest, estimate.class_index = logits[best_index], best_index
-    belief.category = best_index > BUS
-    for class_index in range(CLASS_COUNT):
-        logits[class_index] = math.exp(logits[class_index] - largest)
-        total += logits[class_index]
-    for class_index in range(CLASS_COUNT):
-        logits[class_index] /= total
+        excess_m_s = max(speed_m_s - _MAX_RUNNING_SPEED_M_S, 0.0)
+        logits -= (classes == PEDESTRIAN) * (_SPEED_SLOPE * excess_m_s)
+    logits -= find_largest_lane(logits)
+    estimate.class_index = find_lowest_bit(pack_mask(~(logits < 0)))
+    belief.category = estimate.class_index > BUS
+    weights = compute_exp(logits)
+    store_short_array(estimate.class_probabilities, weights / sum_lanes(weights))

@@ -17,7 +17,7 @@ from polefuse.fusion.existence.sensors import (
 )
 from polefuse.fusion.existence.state import NO_VIEW, ModelState
 from polefuse.fusion.existence.views import find_view, get_position
-from polefuse.fusion.geometry import measure_length
+from polefuse.fusion.geometry import measure_length, measure_square
 from polefuse.fusion.grid import find_neighbours
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import ENTRY, VX, VY, Record, X, Y, count_frames
@@ -73,7 +73,7 @@ def _compare_slots(workspace: Workspace, state: ModelState, index: int, other_in
     log_odds = compare_bodies(first, second, other, 0.0, state.parameters[0])
     age = count_frames(belief.birth_frame, belief.hit_frame) + 1
     weight = min(age / _SETTLED_FRAMES, 1.0)
-    return float(log_odds - weight * measure_length(difference_m_s) ** 2 / variance_m2_s2)
+    return float(log_odds - weight * measure_square(difference_m_s) / variance_m2_s2)
 
 
 @internal_kernel
@@ -88,28 +88,29 @@ def _compare_images(workspace: Workspace, state: ModelState, index: int, other_i
         view_index = find_view(state, other_index, view.sensor_row)
         if view_index == NO_VIEW:
             continue
-        other = state.views[other_index, view_index]
-        spacing_m = distance_m
-        if view.token_frame == other.token_frame == frame:
-            # Association sorts the boxes of one body, which moves their slots apart.
-            spacing_m = measure_length(view.position_m - other.position_m)
-        weight = (spacing_m / width_m - _MIN_SPACING_SHARE) / _SPACING_SHARE_RANGE
-        weight = min(max(weight, -1.0), 1.0)
-        sensor, category = state.sensors[view.sensor_row], state.beliefs[other_index].category
-        share = get_second_box_probability(sensor, category, parameters)
-        ratio = parameters.joint_weight * math.log(get_detection_probability(sensor) / share)
-        ratio = min(max(ratio, 0.0), parameters.max_joint_evidence)
-        ratio -= parameters.spacing_evidence * (1 - weight)
-        evidence += ratio * view.hit * other.hit
-        view.joint_count += view.hit * other.hit
+        other, sensor = state.views[other_index, view_index], state.sensors[view.sensor_row]
+        joint = view.hit * other.hit
+        if joint:
+            spacing_m = distance_m
+            if view.token_frame == other.token_frame == frame:
+                # Association sorts the boxes of one body, which moves their slots apart.
+                spacing_m = measure_length(view.position_m - other.position_m)
+            weight = (spacing_m / width_m - _MIN_SPACING_SHARE) / _SPACING_SHARE_RANGE
+            weight = min(max(weight, -1.0), 1.0)
+            category = state.beliefs[other_index].category
+            share = get_second_box_probability(sensor, category, parameters)
+            ratio = parameters.joint_weight * math.log(get_detection_probability(sensor) / share)
+            ratio = min(max(ratio, 0.0), parameters.max_joint_evidence)
+            evidence += joint * (ratio - parameters.spacing_evidence * (1 - weight))
+            view.joint_count += joint
         # A sensor that has long lacked one of the two may be unable to see it.
         age = max(count_frames(view.hit_frame, frame), count_frames(other.hit_frame, frame))
         single = view.hit * other.miss + view.miss * other.hit
         single *= 1.0 if age <= _RECENT_FRAMES else is_new * _NEW_SINGLE_SHARE
-        # A sensor that misses much often has only one of two road users.
-        miss_probability = 1 - get_detection_probability(sensor)
-        ratio = -_SINGLE_WEIGHT * math.log(min(2 * miss_probability, _MAX_SINGLE_PROBABILITY))
-        evidence -= single * min(ratio, parameters.single_evidence)
+        if single:  # A sensor that misses much often has only one of two road users.
+            miss_probability = 1 - get_detection_probability(sensor)
+            ratio = -_SINGLE_WEIGHT * math.log(min(2 * miss_probability, _MAX_SINGLE_PROBABILITY))
+            evidence -= single * min(ratio, parameters.single_evidence)
     return evidence
 
 
@@ -118,9 +119,9 @@ def _is_stronger(state: ModelState, index: int, other_index: int) -> bool:
     """Return whether slot index has clearly more hits than other_index, or else is older."""
     belief, other = state.beliefs[index], state.beliefs[other_index]
     lead_frames = count_frames(belief.birth_frame, other.birth_frame)
-    if lead_frames > 0 or (lead_frames == 0 and index < other_index):
-        return bool(_STRONGER_FACTOR * belief.hit_rate >= other.hit_rate)
-    return bool(belief.hit_rate > _STRONGER_FACTOR * other.hit_rate)
+    is_older = (lead_frames > 0) | (lead_frames == 0) & (index < other_index)
+    is_comparable = _STRONGER_FACTOR * belief.hit_rate >= other.hit_rate
+    return bool(is_older & is_comparable | (belief.hit_rate > _STRONGER_FACTOR * other.hit_rate))
 
 
 @internal_kernel
@@ -171,9 +172,10 @@ def update_duplicate(workspace: Workspace, state: ModelState, index: int) -> int
     for neighbour in range(count):
         other_index = np.int64(grid.neighbours[neighbour]).item()
         other = slots[other_index]
-        if other_index == index or not other.is_active or other.estimate.existence < _MIN_EXISTENCE:
-            continue
-        if _is_stronger(state, other_index, index):
+        is_rival = (
+            (other_index != index) & other.is_active & _is_stronger(state, other_index, index)
+        )
+        if is_rival & (other.estimate.existence >= _MIN_EXISTENCE):
             candidate = _compare_slots(workspace, state, index, other_index)
             if candidate > log_odds:
                 original_index, log_odds = other_index, candidate
@@ -197,6 +199,7 @@ def update_duplicate(workspace: Workspace, state: ModelState, index: int) -> int
     belief.duplicate_log_odds = _NO_DUPLICATE_LOG_ODDS if original_index == NO_SLOT else log_odds
     if belief.duplicate_log_odds > _MIN_FLAGGED_LOG_ODDS:
         slot.duplicate_index = original_index
-    probability = 1 / (1 + math.exp(-belief.duplicate_log_odds))
-    belief.peak_duplicate_probability = max(belief.peak_duplicate_probability, probability)
+    if original_index != NO_SLOT:
+        probability = 1 / (1 + math.exp(-belief.duplicate_log_odds))
+        belief.peak_duplicate_probability = max(belief.peak_duplicate_probability, probability)
     return original_index

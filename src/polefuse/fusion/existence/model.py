@@ -27,7 +27,7 @@ from polefuse.fusion.existence.views import (
     prefetch_belief,
     update_views,
 )
-from polefuse.fusion.existence.visibility import update_visibility
+from polefuse.fusion.existence.visibility import prefetch_visibility, update_visibility
 from polefuse.fusion.interface import NO_SLOT, Coverage
 from polefuse.fusion.slots import NO_CLASS, SENSORS_PER_POLE, Record, count_frames
 from polefuse.fusion.workspace import Workspace
@@ -35,7 +35,7 @@ from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.blocks import clear_record
 from polefuse.simd.reference import Reference
 
-_PREFETCH_DISTANCE: Final = 2  # slots
+_PREFETCH_DISTANCE: Final = 3  # slots
 _MAX_TOKEN_COUNT: Final = 1000
 _VIEW_CHECK_FRAMES: Final = 4  # a slot's intersection or its sensors can change
 
@@ -123,6 +123,7 @@ def _update_beliefs(workspace: Workspace, state: ModelState, coverage: Coverage)
     beliefs = state.beliefs[: counters.slot_limit]
     for index, belief in enumerate(beliefs):
         prefetch_belief(workspace, state, index + _PREFETCH_DISTANCE)
+        prefetch_visibility(workspace, state, min(index + 1, len(beliefs) - 1))
         if belief.is_active:
             age = count_frames(belief.birth_frame, counters.frame)
             if age <= 1 or age % _VIEW_CHECK_FRAMES == 0:

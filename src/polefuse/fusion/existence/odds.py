@@ -70,6 +70,8 @@ def add_coincidence(state: ModelState, slot: Record, belief: Record, token: Reco
     if belief.token_count == 0 and belief.seed_class_index == NO_CLASS:
         belief.clutter_log_odds = math.log(clutter_count / birth_count)
         return
+    if belief.clutter_log_odds == MIN_CLUTTER_LOG_ODDS and not belief.departure_evidence:
+        return  # The token can only lower it.
     x_m, y_m = predict_position(slot, token)
     xx, yy = token.xx_m2 + slot.covariance[ENTRY[X, X]], token.yy_m2 + slot.covariance[ENTRY[Y, Y]]
     distance = (token.x_m - x_m) ** 2 / xx + (token.y_m - y_m) ** 2 / yy
@@ -79,8 +81,9 @@ def add_coincidence(state: ModelState, slot: Record, belief: Record, token: Reco
         class_ratio += slot.estimate.class_probabilities[index] * token.class_ratios[index]
     ratio = (clutter_count + birth_count) / (parameters.field_area_m2 * density * class_ratio)
     # After misses, the token may also be clutter where a road user has left.
-    departure_odds = parameters.departure_odds * (1 - math.exp(-belief.departure_evidence))
-    belief.clutter_log_odds = math.log(math.exp(belief.clutter_log_odds) + departure_odds)
+    if belief.departure_evidence:
+        departure_odds = parameters.departure_odds * (1 - math.exp(-belief.departure_evidence))
+        belief.clutter_log_odds = math.log(math.exp(belief.clutter_log_odds) + departure_odds)
     log_odds = min(belief.clutter_log_odds, _MAX_CLUTTER_LOG_ODDS) + min(math.log(ratio), 0.0)
     belief.clutter_log_odds = max(log_odds, MIN_CLUTTER_LOG_ODDS)
 
@@ -113,6 +116,8 @@ def _compute_threshold_shift(state: ModelState, belief: Record, view: Record) ->
 
     It is 0 where no other sensor has seen such road users, so a person there needs only 0.5.
     """
+    if not belief.familiar_evidence:
+        return 0.0
     sensor, parameters = state.sensors[view.sensor_row], state.parameters[0]
     middle = get_real_mean(sensor, belief.category, parameters) + get_false_mean(sensor, parameters)
     weight = sensor.false_moments[0] / (sensor.false_moments[0] + parameters.threshold_false_count)
@@ -189,12 +194,14 @@ def estimate_existence(workspace: Workspace, state: ModelState, index: int) -> N
     belief, parameters, estimate = state.beliefs[index], state.parameters[0], slot.estimate
     odds = _compute_false_odds(state, slot, index, frame)
     odds += _convert_to_odds(belief.duplicate_log_odds)
-    # A source that has lasted seldom ends in a given image.
-    departure_odds = parameters.false_departure_share * odds
-    departure_odds /= 1 + (_get_lifetime_s(belief) / parameters.source_lifetime_s) ** 2
-    departure_odds += parameters.departure_odds
-    departure_odds += _convert_to_odds(belief.clutter_log_odds) * (belief.token_count > 0)
-    departure_odds *= _convert_to_odds(belief.departure_evidence) - 1
+    departure_odds = 0.0
+    if belief.departure_evidence:
+        # A source that has lasted seldom ends in a given image.
+        departure_odds = parameters.false_departure_share * odds
+        departure_odds /= 1 + (_get_lifetime_s(belief) / parameters.source_lifetime_s) ** 2
+        departure_odds += parameters.departure_odds
+        departure_odds += _convert_to_odds(belief.clutter_log_odds) * (belief.token_count > 0)
+        departure_odds *= _convert_to_odds(belief.departure_evidence) - 1
     belief.real_probability = 1 / (1 + odds + departure_odds)
     floor = _SOURCE_EXISTENCE * (belief.token_count > 1 or belief.departure_evidence < 1)
     floor += _HIDDEN_EXISTENCE / (1 + odds) * (belief.token_count > 2)

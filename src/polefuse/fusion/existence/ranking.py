@@ -23,8 +23,9 @@ def measure_doubt(slot: Record, belief: Record) -> float:
     for index in range(CLASS_COUNT):
         label_count += belief.label_counts[index]
     certainty = math.sqrt((belief.label_counts[slot.estimate.class_index] + 1) / label_count)
-    missed_share = 1 - math.exp(-belief.miss_evidence)
-    missed_share *= math.exp(-belief.corroboration / _CORROBORATION_SCALE)
-    certainty *= 1 - _MAX_MISSED_DOUBT * missed_share
+    if belief.miss_evidence:
+        missed_share = 1 - math.exp(-belief.miss_evidence)
+        missed_share *= math.exp(-belief.corroboration / _CORROBORATION_SCALE)
+        certainty *= 1 - _MAX_MISSED_DOUBT * missed_share
     count = belief.token_count + _SEEDED_TOKEN_COUNT * (belief.seed_class_index != NO_CLASS)
     return float(1 - certainty * count / (count + _PRIOR_TOKEN_COUNT))

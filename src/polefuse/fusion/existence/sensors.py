@@ -15,6 +15,7 @@ from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.poles import find_bearing_bin
 from polefuse.fusion.slots import Record, count_frames
 from polefuse.jit import internal_kernel
+from polefuse.simd.lanes import prefetch_record
 
 _MAX_PERIOD_FRAMES: Final = 7  # a longer interval between two tokens is a gap
 _MAX_PERIOD_COUNT: Final = 20.0
@@ -22,6 +23,7 @@ _RATE_MEMORY_S: Final = 120.0
 _PRIOR_OBSERVED_S: Final = 10.0
 _PRIOR_IMAGE_COUNT: Final = 10.0
 _START_TIME_S: Final = 1.0  # the objects that are present at a start appear within about this
+_MAX_START_TIME_S: Final = 20 * _START_TIME_S  # their rate is then below rounding errors
 _MAX_GAP_S: Final = 3.0  # after a longer time without images, the sensor starts again
 _PRIOR_REAL_WEIGHT: Final = 3.0
 _PRIOR_VARIANCE: Final = 0.6
@@ -73,6 +75,8 @@ def record_image(sensor: Record, has_summary: bool, is_alone: bool, frame: int) 
 @internal_kernel
 def get_initial_birth_rate(sensor: Record, parameters: Record) -> float:
     """Return the first detections per second of road users that were there before the start."""
+    if sensor.running_s > _MAX_START_TIME_S:
+        return 0.0
     decay = math.exp(-sensor.running_s / _START_TIME_S)
     return float(parameters.initial_object_count * decay / _START_TIME_S)
 
@@ -190,6 +194,15 @@ def get_second_box_probability(sensor: Record, category: int, parameters: Record
 def _find_cell(offset_m: complex) -> tuple[int, int]:
     range_bin = min(int(measure_length(offset_m) / _RANGE_BIN_M), RANGE_BIN_COUNT - 1)
     return find_bearing_bin(offset_m.real, offset_m.imag), max(range_bin, 0)
+
+
+@internal_kernel
+def prefetch_cells(sensor: Record, category: int, offset_m: complex, has_token: bool) -> None:
+    """Start loading the counts at offset_m. Without has_token, both categories may be read."""
+    bearing_bin = find_bearing_bin(offset_m.real, offset_m.imag)
+    prefetch_record(sensor.bearing_counts[category, bearing_bin], 0, 1)
+    prefetch_record(sensor.cell_counts[category, bearing_bin], 0, 1)
+    prefetch_record(sensor.cell_counts[category ^ (not has_token), bearing_bin], 0, 1)
 
 
 @internal_kernel

@@ -14,7 +14,7 @@ from polefuse.fusion.existence.classes import get_label
 from polefuse.fusion.existence.sensors import get_bias_variance, record_bias
 from polefuse.fusion.existence.state import NO_TOKEN, ModelState
 from polefuse.fusion.existence.views import clear_view, is_teaching
-from polefuse.fusion.geometry import measure_length
+from polefuse.fusion.geometry import measure_square
 from polefuse.fusion.grid import insert_slot
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_slot
@@ -82,7 +82,7 @@ def _compare_views(state: ModelState, slot: Record, view: Record, other: Record)
 def _learn_bias(state: ModelState, slot: Record, view: Record, other: Record) -> None:
     """Record the offset between two steady views, in a direction in which a body is narrow."""
     offset_m = view.mean_residual_m - other.mean_residual_m
-    square_m2 = measure_length(offset_m) ** 2 / 2
+    square_m2 = measure_square(offset_m) / 2
     if slot.estimate.class_index <= BUS:
         square_m2 = (offset_m * complex(slot.cosine, -slot.sine)).imag ** 2
     square_m2 -= view.scatter_m2 / view.residual_count + other.scatter_m2 / other.residual_count
@@ -157,9 +157,9 @@ def _has_view_between(views: RecordArray, first: int, second: int) -> bool:
     start_m, has_view = views[first].mean_residual_m, False
     offset_m = views[second].mean_residual_m - start_m
     for view in views:
-        share = ((view.mean_residual_m - start_m) * offset_m.conjugate()).real / measure_length(
+        share = ((view.mean_residual_m - start_m) * offset_m.conjugate()).real / measure_square(
             offset_m
-        ) ** 2
+        )
         has_view |= _is_steady(view) and abs(share - 0.5) < _MAX_MIDDLE_SHARE
     return has_view
 

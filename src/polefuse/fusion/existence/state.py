@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S
 from polefuse.fusion.poles import BEARING_BIN_COUNT
 from polefuse.fusion.slots import MAX_LINKS, SENSORS_PER_POLE, RecordArray, allocate_pages
+from polefuse.simd.arrays import allocate_aligned, build_padded_dtype
 
 MAX_VIEWS: Final = MAX_LINKS * SENSORS_PER_POLE
 NO_VIEW: Final = -1
@@ -20,8 +21,11 @@ BELIEF_HISTORY_FIELDS: Final = ("corroboration", "motion_evidence")
 VIEW_HISTORY_FIELDS: Final = ("mean_log_odds", "score_weight", "detection_counts")
 
 # What has been learned about one sensor. Every sum decays, and is 0 after a start.
-SENSOR_DTYPE: Final = np.dtype(
+SENSOR_DTYPE: Final = build_padded_dtype(
     [
+        # The cells of one bearing are one cache line.
+        ("cell_counts", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT, RANGE_BIN_COUNT, 2)),
+        ("bearing_counts", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT, 2)),
         ("token_frame", np.int32),  # the newest with a token
         ("image_frame", np.int32),  # the newest with an image
         ("has_tokens", np.bool_),  # whether it has ever sent one
@@ -43,10 +47,7 @@ SENSOR_DTYPE: Final = np.dtype(
         ("reversal_counts", np.float32, 2),  # headings of driving vehicles, and reversed ones
         ("second_box_counts", np.float32, (CATEGORY_COUNT, 2)),  # beside a hit
         ("total_counts", np.float32, (CATEGORY_COUNT, 2)),
-        ("bearing_counts", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT, 2)),
-        ("cell_counts", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT, RANGE_BIN_COUNT, 2)),
-    ],
-    align=True,
+    ]
 )
 
 # What one pole has declared, for vehicles and for pedestrians.
@@ -74,7 +75,7 @@ VIEW_DTYPE: Final = np.dtype(
         ("joint_count", np.float32),  # its images with both the slot and a possible original
         ("mean_log_odds", np.float32),  # of its tokens
         ("score_weight", np.float32),  # the independent tokens in that mean
-        ("reliability", np.float32),  # of its labels, from that mean; see classes.py
+        ("reliability", np.float32),  # of its labels, from that mean, or 0; see classes.py
         ("support", np.float32),  # evidence that it follows the slot, and did not hit it by chance
         ("miss_evidence", np.float32),  # against a road user, from its recent images
         ("is_familiar", np.bool_),  # at its newest miss, it had seen that category there
@@ -145,7 +146,7 @@ class ModelState(NamedTuple):
 
 def allocate_state(pole_count: int, slot_count: int, parameters: RecordArray) -> ModelState:
     """Return a state that has learned nothing."""
-    sensors = np.zeros(pole_count * SENSORS_PER_POLE, SENSOR_DTYPE)
+    sensors = allocate_aligned(pole_count * SENSORS_PER_POLE, SENSOR_DTYPE)
     sensors["period_s"] = FRAME_PERIOD_S
     return ModelState(
         sensors,

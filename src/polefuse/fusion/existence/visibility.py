@@ -9,11 +9,12 @@ from polefuse.fusion.existence.sensors import (
     count_seen_users,
     get_real_mean,
     get_visibility,
+    prefetch_cells,
     record_visibility,
 )
 from polefuse.fusion.existence.state import ModelState
 from polefuse.fusion.existence.views import get_moving_share, get_position, is_proven
-from polefuse.fusion.geometry import measure_length
+from polefuse.fusion.geometry import measure_length, measure_square
 from polefuse.fusion.grid import find_neighbours
 from polefuse.fusion.slots import SENSORS_PER_POLE, VX, VY, Record, X, Y
 from polefuse.fusion.workspace import Workspace
@@ -44,16 +45,17 @@ def _is_occluded(workspace: Workspace, index: int, pole_m: complex, neighbour_co
     """Return whether one of grid.neighbours can hide slot index from a sensor at pole_m."""
     slots = workspace.table.slots
     position_m = get_position(slots[index])
-    sight = _compute_sight(position_m, pole_m)
+    sight, is_occluded = _compute_sight(position_m, pole_m), False
     for other_index in workspace.grid.neighbours[:neighbour_count]:
         other = slots[other_index].estimate
         offset_m = (get_position(slots[other_index]) - position_m) * sight.conjugate()
         radius_m = (other.length_m + other.width_m) / 4 + _OCCLUDER_MARGIN_M
         depth_m = _OCCLUDER_RADIUS_M if CAR < other.class_index <= BUS else radius_m + _ADJACENT_M
-        is_between = 0 < offset_m.real < depth_m and abs(offset_m.imag) < radius_m
-        if other_index != index and (is_between or measure_length(offset_m) < _ADJACENT_M):
-            return True
-    return False
+        is_between = (offset_m.real > 0) & (offset_m.real < depth_m)
+        is_between &= abs(offset_m.imag) < radius_m
+        is_adjacent = measure_square(offset_m) < _ADJACENT_M**2
+        is_occluded |= (other_index != index) & (is_between | is_adjacent)
+    return is_occluded
 
 
 @internal_kernel
@@ -77,6 +79,8 @@ def _measure_confidence(state: ModelState, index: int) -> float:
 @internal_kernel
 def _limit_misses(state: ModelState, slot: Record, evidence: float, confidence: float) -> float:
     """Return the worth of misses that would be worth evidence if they were independent."""
+    if evidence == 0:
+        return 0.0
     parameters, share = state.parameters[0], get_moving_share(slot) * (1 - confidence)
     limit = parameters.max_standing_miss_evidence
     # A moving road user leaves an occlusion, so the same misses say more about it.
@@ -129,6 +133,19 @@ def _compute_visibility(
     if count == 0 or not is_in_field(state.fields[pole_row], pole, offset_m, is_pedestrian):
         return 0.0
     return float(get_visibility(sensor, category, offset_m) * min(count / min_count, 1.0))
+
+
+@internal_kernel
+def prefetch_visibility(workspace: Workspace, state: ModelState, index: int) -> None:
+    """Start loading the parts of the sensors' maps that update_visibility uses for slot index."""
+    belief, position_m = state.beliefs[index], get_position(workspace.table.slots[index])
+    for view in state.views[index, : belief.view_count * belief.is_active]:
+        sensor = state.sensors[view.sensor_row]
+        if sensor.has_image:
+            pole = workspace.observers[view.sensor_row // SENSORS_PER_POLE]
+            has_token = view.token_frame == workspace.table.counters[0].frame
+            offset_m = position_m - complex(pole.x_m, pole.y_m)
+            prefetch_cells(sensor, belief.category, offset_m, has_token)
 
 
 @internal_kernel

@@ -15,9 +15,18 @@ from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import VX, VY, Record, RecordArray, X, Y
 from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.arrays import load_vector
+from polefuse.simd.vectors import (
+    LANE_COUNT,
+    find_lowest_bit,
+    get_lane_indices,
+    pack_mask,
+    select_lanes,
+)
 
 _MIN_EXISTENCE: Final = 0.2
 _MIN_COURSE_SPEED_M_S: Final = 2.0
+_ROUNDING_MARGIN_M: Final = 0.05  # of float32 positions
 _MIN_TRAIL_M: Final = 2.5
 _MIN_TRAVEL_M: Final = 10.0  # until then, the trail shows the errors of the first boxes
 
@@ -46,8 +55,10 @@ BOX_DTYPE: Final = np.dtype(
 @internal_kernel
 def _find_class(measurements: Measurements, row: int) -> int:
     values, best = measurements.class_log_likelihood[row], 0
-    for index in range(CLASS_COUNT):
-        best = index if values[index] > values[best] else best
+    largest = values[0]
+    for index in range(1, CLASS_COUNT):
+        best = select_lanes(values[index] > largest, index, best)
+        largest = max(largest, values[index])
     return best
 
 
@@ -97,6 +108,36 @@ def list_boxes(
             box.pole_row, box.age_s = pole_row, ages_s[row]
             offsets[entry] += 1
     return boxes, offsets[:-1]
+
+
+@internal_kernel
+def tabulate_boxes(boxes: RecordArray, poles: RecordArray, columns: NDArray[np.float32]) -> None:
+    """Fill columns [x_m, y_m or age_s, box], which have LANE_COUNT spare elements."""
+    for index, box in enumerate(boxes):
+        columns[0, index], columns[1, index] = box.position_m.real, box.position_m.imag
+        columns[2, index] = box.age_s + poles[box.pole_row].latency_s
+
+
+@internal_kernel
+def find_near_boxes(
+    columns: NDArray[np.float32],
+    limits: tuple[int, int],
+    slot: Record,
+    elapsed_s: float,
+    radius_m: float,
+    out: NDArray[np.int64],
+) -> int:
+    """Write the indices within limits whose boxes may be within radius_m of slot; count them."""
+    count, size = 0, columns.shape[1]
+    for start in range(limits[0], limits[1], LANE_COUNT):
+        interval_s = elapsed_s - load_vector(columns, 2 * size + start)
+        x_m = slot.state[X] - load_vector(columns, start) + interval_s * slot.state[VX]
+        y_m = slot.state[Y] - load_vector(columns, size + start) + interval_s * slot.state[VY]
+        is_near = x_m**2 + y_m**2 < (radius_m + _ROUNDING_MARGIN_M) ** 2
+        lanes = pack_mask(is_near & (start + get_lane_indices() < limits[1]))
+        while lanes:
+            out[count], count, lanes = start + find_lowest_bit(lanes), count + 1, lanes & lanes - 1
+    return count
 
 
 @internal_kernel

@@ -14,16 +14,20 @@ from polefuse.fusion.slots import Record, RecordArray
 from polefuse.fusion.vehicle_boxes.boxes import (
     add_variance,
     find_axis,
+    find_near_boxes,
     get_velocity,
     is_vehicle_slot,
     list_boxes,
     predict_centre,
+    tabulate_boxes,
     write_box,
 )
 from polefuse.fusion.vehicle_boxes.evidence import (
     EVIDENCE_DTYPE,
     SAMPLE_DTYPE,
+    SAMPLE_GATE_M,
     add_slot_evidence,
+    is_moving_car,
     update_estimates,
 )
 from polefuse.fusion.vehicle_boxes.reference_points import (
@@ -32,6 +36,8 @@ from polefuse.fusion.vehicle_boxes.reference_points import (
     move_to_centre,
 )
 from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.arrays import prefetch_rows
+from polefuse.simd.vectors import LANE_COUNT
 
 _GATE_MARGIN_M: Final = 1.0  # beyond half of a slot's length
 _MAX_PARTIAL_LENGTH_SHARE: Final = 0.7
@@ -40,6 +46,11 @@ _JITTER_VARIANCE_FACTOR: Final = 4.0
 # The pole sends a dimension that its detector lacks as the typical one of the class.
 _TYPICAL_LOG_RATIO: Final = 0.07  # which covers the quantization
 _UNUSUAL_LOG_RATIO: Final = 0.15
+_PREFETCH_DISTANCE: Final = 6  # slots
+_USUAL_MEMBER_COUNT: Final = 4
+
+# The evidence, the samples, the poles, and each pole's member.
+_State = tuple[RecordArray, RecordArray, RecordArray, NDArray[np.int64]]
 
 
 @internal_kernel
@@ -56,7 +67,8 @@ def _offer_slot(box: Record, slot: Record, slot_index: int, point: int, elapsed_
         is_comparable
         and measure_length(box.position_m - centre_m) < slot.estimate.length_m + _GATE_MARGIN_M
     ):
-        offset_m = compute_centre_offset(box, point, find_axis(slot), _get_size(slot), centre_m)
+        axis = find_axis(slot) if point != CENTRE else 0j
+        offset_m = compute_centre_offset(box, point, axis, _get_size(slot), centre_m)
         distance_m = measure_length(box.position_m + offset_m - centre_m)
         if distance_m < min(box.slot_distance_m, slot.estimate.length_m / 2 + _GATE_MARGIN_M):
             box.slot_index, box.slot_distance_m = slot_index, distance_m
@@ -76,7 +88,7 @@ def _correct_box(
         if axis != 0 and 0 < box.length_m < _MAX_PARTIAL_LENGTH_SHARE * size_m.real:
             add_variance(box, axis, (size_m.real - box.length_m) ** 2)
         speed_m_s = measure_length(get_velocity(slot))
-        if speed_m_s > 0:
+        if speed_m_s > 0 and jitter_s > 0:
             variance_m2 = _JITTER_VARIANCE_FACTOR * (jitter_s * speed_m_s) ** 2
             add_variance(box, get_velocity(slot) / speed_m_s, variance_m2)
     if point != CENTRE and box.is_flat:
@@ -101,9 +113,42 @@ def _remove_placeholder(
         size_variances[row, 1] = math.inf
 
 
+@internal_kernel
+def _offer_slots(
+    state: _State,
+    slots: RecordArray,
+    frame: int,
+    elapsed_s: float,
+    listed: tuple[RecordArray, NDArray[np.int64]],
+    columns: NDArray[np.float32],
+    indices: NDArray[np.int64],
+) -> None:
+    """Compare each vehicle's slot with the boxes near it. columns and indices are scratch space."""
+    (evidence, samples, poles, members), (boxes, offsets) = state, listed
+    tabulate_boxes(boxes, poles, columns)
+    for index, slot in enumerate(slots):
+        prefetch_rows(slots, index + _PREFETCH_DISTANCE, 1)
+        if not is_vehicle_slot(slot):
+            continue
+        own, is_sampled = evidence[slot.intersection_row], is_moving_car(slot)
+        prefetch_rows(samples[index], 0, is_sampled * _USUAL_MEMBER_COUNT)
+        limits = offsets[slot.intersection_row], offsets[slot.intersection_row + 1]
+        radius_m = max(slot.estimate.length_m + _GATE_MARGIN_M, is_sampled * SAMPLE_GATE_M)
+        near_indices = indices[
+            : find_near_boxes(columns, limits, slot, elapsed_s, radius_m, indices)
+        ]
+        for box_index in near_indices:
+            box = boxes[box_index]
+            age_s = box.age_s + poles[box.pole_row].latency_s
+            _offer_slot(box, slot, index, own.reference_point, elapsed_s - age_s)
+        if is_sampled and len(near_indices):
+            near = boxes, near_indices
+            add_slot_evidence(own, samples[index], slot, near, (poles, members), frame, elapsed_s)
+
+
 @kernel
 def _correct_batch(
-    state: tuple[RecordArray, RecordArray, RecordArray, NDArray[np.int64]],
+    state: _State,
     slots: RecordArray,
     frame: int,
     elapsed_s: float,
@@ -112,23 +157,22 @@ def _correct_batch(
     ages_s: NDArray[np.float32],
 ) -> tuple[NDArray[np.float32], NDArray[np.float32], NDArray[np.float32]]:
     """Return the corrected position_xy_m, position_covariance_m2 and size_variance_m2."""
-    evidence, samples, poles, members = state
+    evidence, _, poles, members = state
     boxes, offsets = list_boxes(poles, len(evidence), pole_rows, measurements, ages_s)
-    for index, slot in enumerate(slots):
-        if is_vehicle_slot(slot):
-            own = evidence[slot.intersection_row]
-            nearby = boxes[offsets[slot.intersection_row] : offsets[slot.intersection_row + 1]]
-            add_slot_evidence(own, samples[index], slot, nearby, (poles, members), frame, elapsed_s)
-            for box in nearby:
-                age_s = box.age_s + poles[box.pole_row].latency_s
-                _offer_slot(box, slot, index, own.reference_point, elapsed_s - age_s)
+    columns = np.empty((3, len(boxes) + LANE_COUNT), np.float32)
+    _offer_slots(
+        state, slots, frame, elapsed_s, (boxes, offsets), columns, np.empty(len(boxes), np.int64)
+    )
     xy_m, covariances = (
         measurements.position_xy_m.copy(),
         measurements.position_covariance_m2.copy(),
     )
     size_variances = measurements.size_variance_m2.copy()
+    member_count = 0
+    for member in members:
+        member_count = max(member_count, member + 1)
     for row, own in enumerate(evidence):
-        update_estimates(own)
+        update_estimates(own, member_count)
         for box in boxes[offsets[row] : offsets[row + 1]]:
             age_s = box.age_s + poles[box.pole_row].latency_s
             jitter_s = own.jitters_s[members[box.pole_row]]

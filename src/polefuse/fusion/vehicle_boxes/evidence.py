@@ -9,9 +9,10 @@ import math
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.constants import CAR, FRAME_PERIOD_S, MAX_POLES_PER_INTERSECTION
-from polefuse.fusion.geometry import measure_length
+from polefuse.fusion.geometry import measure_length, measure_square
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.fusion.vehicle_boxes.boxes import get_velocity, predict_centre
 from polefuse.fusion.vehicle_boxes.reference_points import (
@@ -22,7 +23,7 @@ from polefuse.fusion.vehicle_boxes.reference_points import (
 from polefuse.jit import internal_kernel
 
 _MIN_SPEED_M_S: Final = 4.0
-_GATE_M: Final = 6.0
+SAMPLE_GATE_M: Final = 6.0
 _MAX_INTERVAL_FRAMES: Final = 5  # between the two boxes of a pair
 _ERROR_FLOOR_M2: Final = 0.1  # per axis and pair: errors of the poses and of the typical size
 _SPEED_VARIANCE_M2_S2: Final = 1.0
@@ -90,7 +91,7 @@ def _record_sample(
 ) -> None:
     centre_m = predict_centre(slot, elapsed_s - box.age_s - pole.latency_s)
     distance_m, velocity_m_s = measure_length(box.position_m - centre_m), get_velocity(slot)
-    if distance_m < (sample.distance_m if sample.frame == frame else _GATE_M):
+    if distance_m < (sample.distance_m if sample.frame == frame else SAMPLE_GATE_M):
         sample.object_id, sample.frame, sample.distance_m = slot.object_id, frame, distance_m
         sample.age_s, sample.latency_s = box.age_s, pole.latency_s
         sample.mean_m2, sample.anisotropy_m2 = box.mean_m2, box.anisotropy_m2
@@ -102,10 +103,9 @@ def _record_sample(
 
 @internal_kernel
 def _compute_log_likelihood(error_m: complex, mean_m2: float, anisotropy_m2: complex) -> float:
-    determinant = mean_m2**2 - measure_length(anisotropy_m2) ** 2
+    determinant = mean_m2**2 - measure_square(anisotropy_m2)
     distance = (
-        mean_m2 * measure_length(error_m) ** 2
-        - (anisotropy_m2.conjugate() * error_m * error_m).real
+        mean_m2 * measure_square(error_m) - (anisotropy_m2.conjugate() * error_m * error_m).real
     )
     density = math.exp(-distance / (2 * determinant)) / (math.tau * math.sqrt(determinant))
     return math.log(1 - _MATCH_PROBABILITY + _MATCH_PROBABILITY * density * _CLUTTER_AREA_M2)
@@ -179,23 +179,30 @@ def _is_recent(sample: Record, slot: Record, frame: int) -> bool:
 
 
 @internal_kernel
+def is_moving_car(slot: Record) -> bool:
+    """Return whether the boxes near slot are evidence."""
+    is_moving = measure_square(get_velocity(slot)) >= _MIN_SPEED_M_S**2
+    return bool(is_moving & (slot.estimate.class_index == CAR))
+
+
+@internal_kernel
 def add_slot_evidence(
     evidence: Record,
     samples: RecordArray,
     slot: Record,
-    boxes: RecordArray,
+    near: tuple[RecordArray, NDArray[np.int64]],
     poles: tuple[RecordArray, RecordArray],
     frame: int,
     elapsed_s: float,
 ) -> None:
     """Compare the poles' boxes near one slot, whose state is elapsed_s older than frame.
 
-    samples is the slot's, by member. poles has the pole records, and each pole's member.
+    samples is the slot's, by member. near has all boxes, and the indices of those within
+    SAMPLE_GATE_M. poles has the pole records, and each pole's member.
     """
-    if slot.estimate.class_index != CAR or measure_length(get_velocity(slot)) < _MIN_SPEED_M_S:
-        return
-    records, members = poles
-    for box in boxes:
+    (records, members), (boxes, indices) = poles, near
+    for index in indices:
+        box = boxes[index]
         if records[box.pole_row].weight > 0 and not box.is_cyclist:
             sample = samples[members[box.pole_row]]
             _record_sample(sample, slot, box, records[box.pole_row], frame, elapsed_s)
@@ -230,10 +237,10 @@ def _choose_reference_point(evidence: Record) -> int:
 
 
 @internal_kernel
-def _estimate_jitter(evidence: Record, member: int) -> float:
+def _estimate_jitter(evidence: Record, member: int, member_count: int) -> float:
     """Return the least jitter against any other pole. A delay is positive, so its pole lags."""
     jitter_s = math.inf
-    for other in range(MAX_POLES_PER_INTERSECTION):
+    for other in range(member_count):
         pair = _get_pair(member, other)
         count = evidence.delay_counts[pair]
         if count > _MIN_DELAY_SAMPLES:
@@ -244,12 +251,12 @@ def _estimate_jitter(evidence: Record, member: int) -> float:
 
 
 @internal_kernel
-def update_estimates(evidence: Record) -> None:
-    """Set reference_point and jitters_s from the sums."""
+def update_estimates(evidence: Record, member_count: int) -> None:
+    """Set reference_point and jitters_s from the sums of at most member_count poles."""
     point = _choose_reference_point(evidence)
     if point != evidence.reference_point:
         evidence.reference_point = point
         for pair in range(_PAIR_COUNT):
             evidence.delay_counts[pair] = evidence.delays_s[pair] = evidence.delays_s2[pair] = 0.0
-    for member in range(MAX_POLES_PER_INTERSECTION):
-        evidence.jitters_s[member] = _estimate_jitter(evidence, member)
+    for member in range(member_count):
+        evidence.jitters_s[member] = _estimate_jitter(evidence, member, member_count)
