@@ -10,10 +10,10 @@ from polefuse.constants import (
     FRAME_PERIOD_NS,
 )
 from polefuse.errors import InputError
+from polefuse.planner.allocation import FLOOR_UPLOAD_COUNT
 from polefuse.planner.candidates import build_candidates, tabulate_decays
 from polefuse.planner.parameters import GrantRules, SensorPrior, read_parameters
 from polefuse.planner.sector_planner import POLICY_NAMES
-from polefuse.planner.senders import FLOOR_UPLOAD_COUNT
 from polefuse.planner.value import ACROSS, ALONG, TARGET
 from polefuse.wire.plan import MAX_HINT_BYTES
 from tests.support.planner.allocation import assert_higher_priority_than_car

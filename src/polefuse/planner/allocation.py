@@ -20,6 +20,9 @@ from polefuse.planner.value import (
     compute_gain,
 )
 
+# An intersection's own poles get this many grants in every evidence window, so that one lost
+# upload causes no abstain.
+FLOOR_UPLOAD_COUNT: Final = 2
 # The threshold on gain per byte starts at this multiple of the price. Order matters little far
 # above the price, so it first falls in coarse steps.
 _FIRST_THRESHOLD_FACTOR: Final = 32.0
@@ -114,11 +117,12 @@ def _open_sender(
 
 @kernel
 def _find_floor_poles(senders: Records, demands: Records) -> NDArray[np.int64]:
-    """Return the most overdue or most valuable pole of each intersection below its floor, or -1."""
+    """Return each intersection's most overdue or valuable closed pole if its floor needs one."""
     poles = np.full(len(demands), -1)
     for pole, sender in enumerate(senders):
         row = sender["intersection_row"]
-        if sender["arrival_probability"] * sender["is_trusted"] * demands[row]["missing_count"]:
+        is_eligible = sender["is_trusted"] and not sender["is_open"]
+        if sender["arrival_probability"] * is_eligible * demands[row]["missing_count"]:
             best_rank = senders[poles[row]]["overdue_frames"], senders[poles[row]]["surplus"]
             if poles[row] < 0 or (sender["overdue_frames"], sender["surplus"]) > best_rank:
                 poles[row] = pole
@@ -143,12 +147,15 @@ def open_senders(
     optional_count = remaining_count - prices.budget_bytes // large_bytes
     for sender in senders:
         sender["surplus"] = _compute_surplus(sender, targets, candidates, cost, False)
-    floor_poles = _find_floor_poles(senders, demands)
-    for row in floor_rows:
-        if floor_poles[row] >= 0 and remaining_count:
-            sender, remaining_count = senders[floor_poles[row]], remaining_count - 1
-            sender["max_wire_bytes"] = demands[row]["max_floor_bytes"]
-            _open_sender(sender, demands, targets, candidates, cost)
+    for _ in range(FLOOR_UPLOAD_COUNT):  # Two frames without a grant leave the whole floor missing.
+        floor_poles = _find_floor_poles(senders, demands)
+        for row in floor_rows:
+            if floor_poles[row] >= 0 and remaining_count:
+                sender, remaining_count = senders[floor_poles[row]], remaining_count - 1
+                sender["max_wire_bytes"] = demands[row]["max_floor_bytes"]
+                demands[row]["missing_count"] -= 1
+                demands[row]["max_floor_bytes"] = 0
+                _open_sender(sender, demands, targets, candidates, cost)
     # An upper bound on the surplus of each closed pole, which is refreshed once it is the highest.
     bounds, refreshed_pole = np.zeros(len(senders)), -1
     for pole, sender in enumerate(senders):

@@ -30,7 +30,7 @@ def choose_slot_uploads(
         demand, added_bytes = demands[rows[pole]], max(min_bytes - spare_bytes[pole], 0)
         if added_bytes <= budget_bytes * (demand["missing_count"] > 0):
             limits[pole], budget_bytes = spare_bytes[pole] + added_bytes, budget_bytes - added_bytes
-            demand["missing_count"] = 0  # the floor demands one upload per frame
+            demand["missing_count"] = max(demand["missing_count"] - 1, 0)
             demand["presence_value"] *= max(1 - senders[pole]["arrival_probability"], 0)
     return limits
 

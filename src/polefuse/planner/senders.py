@@ -7,14 +7,11 @@ from numpy.typing import NDArray
 
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES
 from polefuse.jit import kernel
-from polefuse.planner.allocation import DEMAND, SENDER
+from polefuse.planner.allocation import DEMAND, FLOOR_UPLOAD_COUNT, SENDER
 from polefuse.planner.parameters import GrantRules
 from polefuse.planner.value import Records
 
 NEVER: Final = -(2**40)  # a frame number
-# An intersection's own poles get this many grants in every evidence window, so that one lost
-# upload causes no abstain.
-FLOOR_UPLOAD_COUNT: Final = 2
 # The value of discovery stops growing at this many frames since a pole's last upload.
 MAX_DISCOVERY_AGE: Final = 30
 # A pole that fusion excludes sends about this many tokens at this period, from which fusion can

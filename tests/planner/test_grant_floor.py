@@ -3,8 +3,7 @@
 import numpy as np
 
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES
-from polefuse.planner.senders import FLOOR_UPLOAD_COUNT
-from tests.support.known_issues import mark_known_issue
+from polefuse.planner.allocation import FLOOR_UPLOAD_COUNT
 from tests.support.planner.sectors import run_replay
 
 
@@ -17,7 +16,5 @@ def count_least_grants(budget_mbit_s):
     return windows.sum(axis=2).min()
 
 
-# Under 1% of the windows show it, and any change of fusion selects others.
-@mark_known_issue("the floor opens one pole per frame, also if two grants are missing", False)
 def test_grant_floor_holds_at_small_budgets():
     assert min(map(count_least_grants, (0.05, 0.06, 0.07, 0.08))) >= FLOOR_UPLOAD_COUNT
