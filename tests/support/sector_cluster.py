@@ -81,7 +81,7 @@ class Cluster:
         self.uplink, self.downlink, self.outcomes, self.latencies_ns = [], [], {}, {}
         self.filter_uplink = self.filter_downlink = lambda transmission: RADIO_DELAY_NS
         self.filter_view = lambda pole, encoded: encoded  # returns what the encoder outputs
-        self.encoder_delay_ns = 0
+        self.encoder_delay_ns = self.build_delay_ns = 0
         self.timer_lags_ns, self.worker_loads = Counter(), defaultdict(WorkerLoad)
         self.disk_stall_ends_ns = Counter()  # by node
         self.cut_links = set()  # (sending node, receiving node)
@@ -169,6 +169,8 @@ class Cluster:
         self.settings = build_sector_settings(self.site, sector)
         for replica in self.replicas.values():
             replica.set_target(self.settings)
+            if build := replica.start_pipeline_build(self.settings):
+                self.call_later(self.build_delay_ns, build.run)
 
     def deliver_uplink(self, node, datagram, address):
         if replica := self.replicas.get(node):

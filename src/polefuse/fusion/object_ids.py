@@ -33,6 +33,7 @@ class ObjectIds:
     def __init__(self, table: SlotTable, intersection_count: int) -> None:
         self.replica_index = 0
         self._slots, self._next_ids = table.slots, table.counters["next_object_id"]
+        self._slot_limits = table.counters["slot_limit"]
         capacity = max(_MIN_INTERSECTION_COUNT, 1 << (intersection_count - 1).bit_length())
         self._ids_per_frame = REPLICA_COUNT * _IDS_PER_INTERSECTION_FRAME * capacity
         # Births cannot advance next_object_id by more than this in one frame.
@@ -64,8 +65,9 @@ class ObjectIds:
 
     def _renew_old_ids(self) -> None:
         """Replace the ID of an object that has outlasted a wrap, before it is assigned again."""
-        leads = self._compute_leads(self._slots["object_id"]) - self._max_lead
+        slots = self._slots[: self._slot_limits.item()]
+        leads = self._compute_leads(slots["object_id"]) - self._max_lead
         is_old = (leads >= 0) & (leads < _RENEWAL_HORIZON_FRAMES * self._ids_per_frame)
-        for index in np.flatnonzero(is_old & self._slots["is_active"]):
+        for index in np.flatnonzero(is_old & slots["is_active"]):
             self._slots["object_id"][index] = self._next_ids.item() % _ID_MODULUS
             self._next_ids += REPLICA_COUNT

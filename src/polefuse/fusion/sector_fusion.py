@@ -153,7 +153,7 @@ class SectorFusion:
         pools_of_workspace = workspace.memories, workspace.tokens, self.existence.views
         # About a third of the slots and of the tokens are in use, and the lowest indices first.
         used = [array[: len(array) // 3] for array in (*pools, *pools_of_workspace)]
-        return used + self.calibration.list_working_arrays()
+        return [*used, self.existence.histories, *self.calibration.list_working_arrays()]
 
     def compute_centres_m(self) -> NDArray[np.complex128]:
         """Return [pole]: the intersection's centre in the coordinates of its estimated pose."""
@@ -179,12 +179,13 @@ class SectorFusion:
         corrector = self.box_corrector
         return scatters_m, corrector.get_jitters_s() if corrector else np.zeros(len(poles))
 
-    def compute_link_residuals_m(self) -> NDArray[np.complex128]:
-        """Return [slot, link]: the mean offset of the pole's detections from the slot, or 0."""
-        pole_rows, views = self.table.slots["link_pole_rows"][:, :MAX_LINKS], self.existence.views
+    def compute_link_residuals_m(self, indices: NDArray[np.int64]) -> NDArray[np.complex128]:
+        """Return [index, link]: the mean offset of the pole's detections from that slot, or 0."""
+        pole_rows = self.table.slots["link_pole_rows"][indices, :MAX_LINKS]
         if not self._reads_detections:
             return np.zeros(pole_rows.shape, np.complex128)
-        is_used = np.arange(views.shape[1]) < self.existence.beliefs["view_count"][:, None]
+        views = self.existence.views[indices]
+        is_used = np.arange(views.shape[1]) < self.existence.beliefs["view_count"][indices, None]
         is_own = views["sensor_row"][:, None] // SENSORS_PER_POLE == pole_rows[:, :, None]
         weights = is_own * (is_used * views["residual_count"])[:, None]
         totals_m = (weights * views["mean_residual_m"][:, None]).sum(axis=2)

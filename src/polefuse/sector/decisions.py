@@ -63,6 +63,7 @@ class DecisionFollower:
         self._proposer.record_decision(time_ns, decision)
         if decision.author and not is_own:
             self.foreign_frame = decision.frame
+            self._proposer.follow_settings(decision.frame + 1)
         if is_own:
             pipeline = self._proposer.pipeline
             standbys = {*self.settings.members} - {self._replica.identity.node}

@@ -158,9 +158,18 @@ def transfer_plan(plan: Plan, old_pole_ids: list[int], new_pole_ids: list[int]) 
 
 
 def compute_object_motions(
-    old: SectorLayout, old_fusion: SectorFusion, new: SectorLayout, new_fusion: SectorFusion
+    old: SectorLayout,
+    old_fusion: SectorFusion,
+    new: SectorLayout,
+    new_fusion: SectorFusion,
+    changed_ids: list[int],
 ) -> ObjectMotions:
-    """Return the motions that keep the objects of old_fusion where their poles measure them."""
+    """Return the motions that keep the objects of old_fusion where their poles measure them.
+
+    It covers the objects that belong to the intersections changed_ids, or that their poles see.
+    """
+    if not changed_ids:
+        return {}
     old_positions_m, old_headings_rad = (item.tolist() for item in old_fusion.compute_pole_poses())
     positions_m, headings_rad = (item.tolist() for item in new_fusion.compute_pole_poses())
     _, old_rows, new_rows = np.intersect1d(old.pole_ids, new.pole_ids, return_indices=True)
@@ -175,15 +184,19 @@ def compute_object_motions(
     centres_m = dict(
         zip(new.intersection_ids.tolist(), (new.intersection_xy_m @ [1, 1j]).tolist(), strict=True)
     )
-    slots = old_fusion.table.slots[old_fusion.table.slots["is_active"]]
-    motions = {}
+    is_changed = np.isin(old.intersection_ids, changed_ids)
+    slots = old_fusion.table.slots[: old_fusion.table.counters["slot_limit"].item()]
+    is_linked = np.isin(slots["link_pole_rows"], is_changed[old.pole_intersection_rows].nonzero())
+    is_affected = is_changed[slots["intersection_row"]] | is_linked.any(axis=1)
+    indices = np.flatnonzero(slots["is_active"] & is_affected)
+    slots, motions = slots[indices], {}
     for object_id, row, position_m, pole_rows, link_count, residuals_m in zip(
         slots["object_id"].tolist(),
         slots["intersection_row"].tolist(),
         (slots["estimate"]["x_m"] + 1j * slots["estimate"]["y_m"]).tolist(),
         slots["link_pole_rows"].tolist(),
         slots["link_count"].tolist(),
-        old_fusion.compute_link_residuals_m()[old_fusion.table.slots["is_active"]].tolist(),
+        old_fusion.compute_link_residuals_m(indices).tolist(),
         strict=True,
     ):
         if old_ids[row] in centres_m:

@@ -8,6 +8,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.config.site import Intersection
 from polefuse.constants import (
     EVIDENCE_WINDOW_FRAMES,
     FRAME_PERIOD_NS,
@@ -146,16 +147,18 @@ class DecidedOutcomes:
         """Return the IDs of the objects of result_frame that rest or keep their velocity."""
         return find_steady_objects(self.unpack_result().objects, self._result_history)
 
-    def find_uneven_motions(self, frame: int) -> list[int]:
-        """Return the IDs of the intersections with has_uneven_motion from result_frame to frame."""
+    def list_changed_intersections(self, frame: int) -> list[tuple[Intersection, Intersection]]:
+        """Return both forms of each intersection that differs between result_frame and frame."""
         if self._get_settings is None or self._result_settings is None:
             return []
         old = {item.id: item for item in self._result_settings.sector.intersections}
-        return [
-            item.id
-            for item in self._get_settings(frame).sector.intersections
-            if item != old.get(item.id, item) and has_uneven_motion(old[item.id], item)
-        ]
+        items = self._get_settings(frame).sector.intersections
+        return [(old[item.id], item) for item in items if item != old.get(item.id, item)]
+
+    def find_uneven_motions(self, frame: int) -> list[int]:
+        """Return the IDs of the intersections with has_uneven_motion from result_frame to frame."""
+        changes = self.list_changed_intersections(frame)
+        return [new.id for old, new in changes if has_uneven_motion(old, new)]
 
     def extract_hazards(self, intersection_ids: NDArray[np.int64]) -> HazardTable:
         """Return the hazards of result_frame for intersection_ids. A new intersection has none."""

@@ -1,5 +1,6 @@
 """Turns a closed frame's uploads into its outcome and the next plan."""
 
+import functools
 from collections import deque
 from collections.abc import Generator, Mapping, Sequence
 from typing import Any, Final
@@ -110,7 +111,6 @@ class SectorPipeline:
         # They outlive a planner: their state is dated, and rebuilding it would delay a takeover.
         self._policies = create_policies(policy, layout, bundle, self.fusion.slot_count)
         self._outcomes, self._counters = outcomes, counters
-        self._traffic = TrafficMeter(layout, counters)
         self._planner = SectorPlanner(layout, bundle, self._policies, self.fusion)
         self._pole_rows = {pole: row for row, pole in enumerate(self.pole_ids)}
         self._abstains: dict[AbstainReason, bytes] = {}
@@ -119,9 +119,14 @@ class SectorPipeline:
         self._is_idle = False  # every pole is silent, and no slot is left
         self._closed: deque[tuple[FrameCollection, Plan]] = deque(maxlen=_LATE_FRAME_COUNT)
 
+    @functools.cached_property
+    def _traffic(self) -> TrafficMeter:
+        """It adds to the shared counters, which a constructor in another thread must not do."""
+        return TrafficMeter(self.layout, self._counters)
+
     def list_working_arrays(self) -> list[NDArray[Any]]:
         """Return the large arrays that the first frames write."""
-        arrays = self.fusion.list_working_arrays() + self.coverage_maps.list_working_arrays()
+        arrays = self.coverage_maps.list_working_arrays() + self.fusion.list_working_arrays()
         return [*arrays, self._planner.tracked_tokens.tokens]
 
     def predict_batch_offsets_ns(self, plan: Plan, latest_offset_ns: int) -> tuple[int, int]:
@@ -288,7 +293,7 @@ class SectorPipeline:
         ):
             self._active_frame, self._is_idle = frame, False
             self._inherit_impairments()
-            motions = self._compute_object_motions()
+            motions = self._compute_object_motions(frame)
             objects = outcomes.extract_objects(frame, motions)
             is_uneven = np.isin(self.layout.intersection_ids, outcomes.find_uneven_motions(frame))
             objects = limit_scores(objects, is_uneven, motions)[0]
@@ -312,14 +317,15 @@ class SectorPipeline:
         self._recovery.inherit_reasons(reasons)
         self.views.inherit_reasons(reasons)
 
-    def _compute_object_motions(self) -> ObjectMotions:
+    def _compute_object_motions(self, frame: int) -> ObjectMotions:
         """Return the motions from predecessor, if that has fused the newest result."""
         if self.predecessor is None or self._outcomes.is_result_foreign:
             return {}
         layout, fusion = self.predecessor
         if not 0 <= fusion.newest_frame - self._outcomes.result_frame <= PLAN_LEAD_FRAMES:
             return {}
-        return compute_object_motions(layout, fusion, self.layout, self.fusion)
+        changed_ids = [old.id for old, _ in self._outcomes.list_changed_intersections(frame)]
+        return compute_object_motions(layout, fusion, self.layout, self.fusion, changed_ids)
 
     def _take_uploads(self, collection: FrameCollection, plan: Plan) -> UploadBatch:
         uploads = collection.take_batch(plan)

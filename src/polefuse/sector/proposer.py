@@ -1,6 +1,6 @@
 """Closes the frames that replication asks for, and proposes their outcomes and plans."""
 
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from functools import partial
 from typing import Final
 
@@ -29,7 +29,7 @@ from polefuse.sector.layout_changes import (
     transfer_outcome,
 )
 from polefuse.sector.outcomes import DecidedOutcomes
-from polefuse.sector.pipeline import SectorPipeline
+from polefuse.sector.pipeline_builds import PipelineBuild, PipelineBuilds
 from polefuse.sector.plan_builder import PlanBuilder
 from polefuse.sector.relay import RelayMessage
 from polefuse.sector.sessions import SessionTable
@@ -80,7 +80,10 @@ class FrameProposer:
         self._pipeline_settings = self._target = self._early_target = settings
         self._restored_target: EpochSettings | None = None
         self._restored_settings: SectorSettings | None = None  # decoded from _restored_target
-        self.pipeline = self._create_pipeline(settings)
+        self._builds = PipelineBuilds(bundles, self.outcomes, counters)
+        self._pipeline_key = self._builds.get_key(settings)
+        self.pipeline = self._builds.take_pipeline(settings)
+        self.discard_pipeline: Callable[[object], None] = lambda _: None  # may free it later
         self._earlier_refused_birth_count = 0
 
     @property
@@ -104,9 +107,22 @@ class FrameProposer:
             self._settings.clear()
         self._target = settings
 
+    def start_pipeline_build(self, target: SectorSettings) -> PipelineBuild | None:
+        """Return the build of the pipeline of target, if it needs one. The caller must run it."""
+        return self._builds.start_build(target, self._pipeline_key)
+
+    def follow_settings(self, frame: int) -> None:
+        """Keep a standby's pipeline ready for frame, the one after the newest decided frame."""
+        if self.outcomes.is_result_foreign and not self._is_takeover:
+            settings = self.get_settings(frame)
+            if settings is not self._pipeline_settings and not self._builds.is_running:
+                self._switch_pipeline(settings)
+                self._close_timer = self.pipeline.predecessor = None
+
     def adopt_blocked_target(self, frame: int) -> None:
         """Use the target's bundles and geometry without an epoch if a member of frame is down."""
-        if self._early_target is not self._target and self._replica.is_member_down(frame):
+        is_pending = self._early_target is not self._target
+        if is_pending and self._replica.is_member_down(frame) and not self._builds.is_running:
             self._early_target = self._target
             if self.get_settings(frame).revision < self._target.revision:
                 self._settings.clear()
@@ -421,35 +437,25 @@ class FrameProposer:
             if earlier and earlier.pole_ids == collection.pole_ids:
                 self.pipeline.views.record_repeats(frame, earlier.log)
 
-    def _create_pipeline(self, settings: SectorSettings) -> SectorPipeline:
-        model = self._bundles.get_model(settings)
-        return SectorPipeline(
-            settings.layout,
-            model,
-            settings.policy,
-            self.outcomes,
-            self._counters,
-            self._bundles,
-        )
+    def _switch_pipeline(self, settings: SectorSettings) -> None:
+        self._pipeline_settings = settings
+        if (key := self._builds.get_key(settings)) != self._pipeline_key:
+            if not self.calibration_snapshot:
+                self.calibration_snapshot = self.pipeline.fusion.pack_snapshot()
+            self._earlier_refused_birth_count = self.refused_birth_count
+            replaced, self._pipeline_key = self.pipeline, key
+            self.pipeline = self._builds.take_pipeline(settings)
+            self.pipeline.predecessor = replaced.layout, replaced.fusion
+            self.pipeline.coverage_maps.adopt_maps(replaced.coverage_maps)
+            self.discard_pipeline(replaced)
+        self.pipeline.is_departed = find_departed_poles(settings, self._early_target)
+        if restored := self._find_later_restore():
+            self.pipeline.is_departed |= find_obsolete_poles(settings, restored)
 
     def _prepare_frame(self, frame: int) -> FrameCollection:
         """Switch the pipeline to the layout of frame, and return the frame's uploads."""
-        settings, previous = self.get_settings(frame), self._pipeline_settings
-        if settings is not previous:
-            self._pipeline_settings = settings
-            has_new_layout = settings.sector.intersections != previous.sector.intersections
-            get_model = self._bundles.get_model
-            has_new_model = get_model(settings).hash != get_model(previous).hash
-            if has_new_layout or has_new_model or settings.policy != previous.policy:
-                if not self.calibration_snapshot:
-                    self.calibration_snapshot = self.pipeline.fusion.pack_snapshot()
-                self._earlier_refused_birth_count = self.refused_birth_count
-                replaced, self.pipeline = self.pipeline, self._create_pipeline(settings)
-                self.pipeline.predecessor = previous.layout, replaced.fusion
-                self.pipeline.coverage_maps.adopt_maps(replaced.coverage_maps)
-            self.pipeline.is_departed = find_departed_poles(settings, self._early_target)
-            if restored := self._find_later_restore():
-                self.pipeline.is_departed |= find_obsolete_poles(settings, restored)
+        if (settings := self.get_settings(frame)) is not self._pipeline_settings:
+            self._switch_pipeline(settings)
         node = self._replica.identity.node
         self.pipeline.fusion.object_ids.replica_index = sum(key < node for key in settings.members)
         if self.calibration_snapshot:

@@ -1,5 +1,6 @@
 """The newest published objects of each intersection, also of one that abstains at the moment."""
 
+import itertools
 from collections.abc import Sequence
 
 import numpy as np
@@ -61,9 +62,11 @@ def complete_objects(outcome: SectorOutcome, history: Sequence[tuple[int, bytes]
                 tables[row], is_missing[row] = objects, False
             if not is_missing.any():
                 break
-    parts = [
-        [column[table.offsets[row] : table.offsets[row + 1]] for column in table[1:]]
-        for row, table in enumerate(tables)
-    ]
-    offsets = np.cumsum([0, *(len(part[0]) for part in parts)])
+    parts, counts, start = [], [], 0
+    for _, run in itertools.groupby(tables, id):  # consecutive intersections of one table
+        table, stop = tables[start], start + len([*run])
+        parts.append([column[table.offsets[start] : table.offsets[stop]] for column in table[1:]])
+        counts.append(np.diff(table.offsets[start : stop + 1]))
+        start = stop
+    offsets = np.concatenate([[0], *counts]).cumsum()
     return ObjectTable._make((offsets, *map(np.concatenate, zip(*parts, strict=True))))

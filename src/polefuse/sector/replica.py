@@ -24,6 +24,7 @@ from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
 from polefuse.sector.batching import find_next_batch_ns
 from polefuse.sector.coverage.handover import MAP_PREFIX, receive_maps
 from polefuse.sector.frame_plan import decode_saved_plan
+from polefuse.sector.pipeline_builds import PipelineBuild
 from polefuse.sector.queries import SectorQueries
 from polefuse.sector.relay import Relay, RelayMessage, decode_relay, encode_relay
 from polefuse.sector.settings import SectorSettings
@@ -166,6 +167,14 @@ class SectorReplica(SectorQueries):
         self._replica.set_target(
             settings.build_configuration(self._bundles.list_hashes(settings)[0])
         )
+
+    def start_pipeline_build(self, target: SectorSettings) -> PipelineBuild | None:
+        """Return work that would delay the first frame of target. The caller must run it."""
+        return self._proposer.start_pipeline_build(target)
+
+    def set_discard_handler(self, discard: Callable[[object], None]) -> None:
+        """Pass each replaced pipeline to discard, which can free it outside of a frame."""
+        self._proposer.discard_pipeline = discard
 
     def apply_permit(self, now: Instant, permit: Permit) -> None:
         """Allow this run what permit states. Repeat it until get_status shows its effect."""

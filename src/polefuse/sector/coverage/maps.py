@@ -168,7 +168,7 @@ class CoverageMaps:
         self._areas = np.zeros(layout.intersection_count, _AREA)
         self._impaired_masks = np.zeros(layout.intersection_count, np.int64)
         self._row_cycle = itertools.cycle(range(layout.intersection_count))
-        # By intersection ID. A standby keeps its layout until it proposes a frame of a newer one.
+        # By intersection ID. The owner may change its layout before a standby does.
         self._other_snapshots: dict[int, MapSnapshot] = {}
 
     def withdraw_claims(
@@ -281,17 +281,20 @@ class CoverageMaps:
         return row if has_more else None
 
     def adopt_maps(self, predecessor: "CoverageMaps") -> None:
-        """Take the maps of the intersections that have the same poles and poses as before."""
-        for key, old_row in predecessor._rows.items():
-            row = self._rows.get(key)
-            if row is not None and self._has_poses(row, predecessor._get_poses(old_row)):
-                _merge_cells(self._cells[row], predecessor._cells[old_row], True)
-                old, poles = (
-                    predecessor.fields,
-                    predecessor._layout.pole_intersection_rows == old_row,
-                )
-                basis = old.keys[poles], old.pose_errors[poles]
-                self.fields.merge_witnesses(row, old.witness_masks[old_row], *basis, is_newer=True)
+        """Fill these unused maps for the intersections with the same poles and poses as before."""
+        fields, old = self.fields, predecessor.fields
+        old_rows = np.array([predecessor._rows.get(key, -1) for key in self._rows])
+        is_kept = (old_rows >= 0) & (fields.pole_counts == old.pole_counts[old_rows])
+        poles = np.flatnonzero(is_kept[self._layout.pole_intersection_rows])
+        rows = self._layout.pole_intersection_rows[poles]
+        old_poles = poles - fields.first_poles[rows] + old.first_poles[old_rows[rows]]
+        is_equal = np.abs(fields.poses[poles] - old.poses[old_poles]) < _POSE_TOLERANCES
+        is_kept[rows[~is_equal.all(axis=1)]] = False
+        fields.adopt_poles(poles[is_kept[rows]], old, old_poles[is_kept[rows]])
+        count = min(self._cells.shape[1], predecessor._cells.shape[1])  # of cells that both have
+        for row in np.flatnonzero(is_kept).tolist():
+            self._cells[row, :count] = predecessor._cells[old_rows[row], :count]
+            fields.witness_masks[row, :count] = old.witness_masks[old_rows[row], :count]
         for snapshot in predecessor._other_snapshots.values():
             if self._find_row(snapshot) is not None:
                 self.merge_snapshot(snapshot, is_newer=True)

@@ -36,6 +36,7 @@ class SensorFields:
 
     Attributes:
         poses: [pole, 4]: its ID, and its surveyed x_m and y_m from the centre and heading_rad.
+        first_poles, pole_counts: [intersection], the range of its poles' rows.
         pole_bits: [pole], within its intersection's masks.
         keys, pose_errors: [pole] and [pole, 3], for which the masks are valid.
         witness_masks: [intersection, cell]; see grid.py.
@@ -46,8 +47,9 @@ class SensorFields:
 
     def __init__(self, layout: SectorLayout) -> None:
         self._rows = rows = layout.pole_intersection_rows
-        ranks = np.array([(rows[:pole] == row).sum() for pole, row in enumerate(rows)], np.int64)
-        self.pole_bits = 1 << ranks
+        self.pole_counts = np.bincount(rows, minlength=layout.intersection_count)
+        self.first_poles = self.pole_counts.cumsum() - self.pole_counts
+        self.pole_bits = 1 << np.arange(layout.pole_count) - self.first_poles[rows]
         offsets_xy_m = layout.pole_xy_m - layout.intersection_xy_m[rows]
         self.poses = np.column_stack([layout.pole_ids, offsets_xy_m, layout.pole_heading_rad])
         self.keys = np.full(layout.pole_count, UNKNOWN_KEY)
@@ -96,6 +98,13 @@ class SensorFields:
             is_unreached = find_unreached_cells(complex(*self.poses[pole, 1:3]), limits_m[pole])
             masks = self.distant_maps["unreached_masks"][row]
             masks[:], self.is_changed[row] = masks & ~bit | is_unreached * bit, True
+
+    def adopt_poles(
+        self, poles: NDArray[np.int64], other: "SensorFields", other_poles: NDArray[np.int64]
+    ) -> None:
+        """Give poles, which have no witnesses yet, the keys and pose_errors of other_poles."""
+        self._move_poles(poles, other.pose_errors[other_poles])
+        self.keys[poles] = other.keys[other_poles]
 
     def merge_witnesses(
         self,

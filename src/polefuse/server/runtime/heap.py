@@ -11,7 +11,7 @@ import math
 import mmap
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Final
 
@@ -33,6 +33,8 @@ _BACKGROUND_PAUSE_FACTOR: Final = 20
 # Other threads cannot map memory during a call, which takes about 0.3 ms for this size.
 _POPULATED_BYTES_PER_CALL: Final = 256 << 10
 _POPULATION_PAUSE_S: Final = 0.003
+_RELEASE_DELAY_S: Final = 1.0
+_ALLOCATION_LOCK: Final = threading.Lock()
 
 
 def use_single_arena() -> None:
@@ -94,6 +96,34 @@ def populate_pages(arrays: Iterable[NDArray[Any]]) -> None:
 def start_population(arrays: Iterable[NDArray[Any]]) -> None:
     """Run populate_pages in a thread. The loop's executor must stay free for disk work."""
     threading.Thread(target=populate_pages, args=(arrays,), name="POPULATE", daemon=True).start()
+
+
+def start_allocation(allocate_arrays: Callable[[], Iterable[NDArray[Any]]]) -> None:
+    """Run allocate_arrays in a thread, and then populate_pages on its result.
+
+    The calls of a worker run in turn and take half of the time, since they compete for the GIL.
+    """
+
+    def allocate_and_populate() -> None:
+        with _ALLOCATION_LOCK:
+            start_s = time.thread_time()
+            arrays = allocate_arrays()
+            time.sleep(time.thread_time() - start_s)
+        populate_pages(arrays)
+
+    threading.Thread(target=allocate_and_populate, name="ALLOCATE", daemon=True).start()
+
+
+def release_in_thread(value: object) -> None:
+    """Hold value for _RELEASE_DELAY_S, so that a thread unmaps its memory instead of the caller."""
+    values = [value]
+
+    def release_value() -> None:
+        time.sleep(_RELEASE_DELAY_S)
+        values.clear()
+        release_free_pages()
+
+    threading.Thread(target=release_value, name="RELEASE", daemon=True).start()
 
 
 def release_free_pages() -> None:

@@ -33,7 +33,7 @@ from polefuse.server.history.jobs import ReplicaFiles
 from polefuse.server.network.peer_links import PeerLinks
 from polefuse.server.network.pole_socket import PoleSocket
 from polefuse.server.runtime.core_wait import MAX_STEAL_AGE_NS, get_core_wait_meter
-from polefuse.server.runtime.heap import start_population
+from polefuse.server.runtime.heap import release_in_thread, start_allocation, start_population
 from polefuse.server.runtime.node_context import NodeContext
 from polefuse.server.runtime.rate_meter import RateMeter
 from polefuse.server.runtime.scheduler import Scheduler
@@ -127,6 +127,7 @@ class SectorDriver:
             context.bundles.loaded,
         )
         start_population(self._replica.list_working_arrays())
+        self._replica.set_discard_handler(release_in_thread)
         self._trace = TraceRing(context.node.id, sector.phase_ns)
         self._replica.outcomes.observe_abstains = self._trace.record_abstains
 
@@ -163,7 +164,10 @@ class SectorDriver:
         self._peers.update((peer.node, peer) for peer in sector.replicas + sector.retiring)
         if site.revision != self._revision:
             self._revision = site.revision
-            self._replica.set_target(build_sector_settings(site, fill_empty_sector(sector)))
+            target = build_sector_settings(site, fill_empty_sector(sector))
+            self._replica.set_target(target)
+            if build := self._replica.start_pipeline_build(target):
+                start_allocation(build.run)
         frame_bytes = max(
             _BUFFER_MARGIN * sector.total_budget_bytes,
             _MIN_BUFFER_BYTES_PER_POLE * len(sector.poles),

@@ -84,6 +84,8 @@ class ReplicaProcess:
 
     def set_target(self, settings: SectorSettings) -> None:
         self.submit_input(lambda _: self.replica.set_target(settings))
+        if build := self.replica.start_pipeline_build(settings):
+            build.run()
 
     def submit_input(
         self, handle_input: Callable[[Instant, *Arguments], None], *arguments: *Arguments
