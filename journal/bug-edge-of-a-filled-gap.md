@@ -7,6 +7,8 @@
 **Fix.** A neighbour whose margin reaches the filled frames is analysed again, and replaces its rows. It does not if the nodes now lack a frame of its period that the archive has, as after an expiry.
 The neighbours go first, because after a kill only the hole says that work remains.
 
+The first version skipped a neighbour in which the site's history begins. The tester's script showed that, by one heading that was 1° off.
+
 Dropping a refilled passage whose ID the neighbour has was rejected: it finds no missed road user.
 
 **Limit.** A road user who enters during the gap and then waits beyond the next minute is counted as they were.

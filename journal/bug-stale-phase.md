@@ -7,6 +7,8 @@
 **Fix.** Every hello reply states both, and the agent adopts them. It uploads nothing before its first reply.
 Putting the phase into the key's salt was rejected: the pole would be silent instead of right, and the keys that earlier releases issued would no longer be repeated.
 
+In the tester's script, the car is now 0.04 m off. The script still fails, because three other sectors have got other ports.
+
 **Cost.** 3 bytes per reply, and pole protocol 6. Nodes still accept 3 to 5, whose agents ignore the values.
 
 **Test.** `test_pole_with_a_stale_key_file_takes_its_schedule_from_the_replicas`.

@@ -276,11 +276,13 @@ def test_site_with_clocks_behind_takes_no_counts_out_of_the_archive(site, tmp_pa
     assert read_files(tmp_path / "expected") == expected_files
 
 
-@pytest.mark.parametrize("gap_start", [MIDNIGHT - 600, MIDNIGHT - 570, MIDNIGHT + 30])
+@pytest.mark.parametrize("gap_start", [MIDNIGHT - 1210, MIDNIGHT - 1190, MIDNIGHT - 1170])
 def test_road_users_at_the_edges_of_a_filled_gap_are_counted_once(site, tmp_path, gap_start):
+    site.first_frame += 300  # The site starts within the minute before the gap.
     scene, gap = Scene(), range(gap_start, gap_start + 560)
     for frame in (*range(gap.start - 110, gap.start, 15), *range(gap.stop - 70, gap.stop, 15)):
         scene.add_user(frame, THROUGH)
+        scene.add_user(frame, [(0, 2, -40), (3, 2, -2), (8, 2, 0), (12, 2, 40)])
         scene.add_user(frame, [(0, 40, 2), (2, 5, 2), (12, -40, 2)])
     site.outcomes = dict(scene.list_outcomes(range(PERIOD.start, SITE_FRAME)))
     follow_site(site, tmp_path / "expected")

@@ -169,7 +169,8 @@ class ShardFollower:
         self._pending_minutes = minutes
         # A road user at a hole's edge was counted from a cut track. Only the hole survives a kill
         # as a record of that, so it is filled last.
-        margins = {item for item in margins - minutes if first_frame <= item < self._live_frame}
+        served = range(first_frame - first_frame % MINUTE_FRAMES, self._live_frame)
+        margins = {item for item in margins - minutes if item in served}
         try:
             for minute in [*sorted(margins), *sorted(minutes)]:
                 log_info("filling_hole", shard=shard, start_ms=minute * FRAME_MS)
