@@ -295,3 +295,18 @@ def test_pole_with_a_stale_key_file_takes_its_schedule_from_the_replicas(changes
     assert 0 in list_fused_poles(cluster.run_frames(30))
     expected_ns = cluster.settings.layout.get_capture_ns(cluster.frame)
     assert cluster.agents[0].get_capture_ns(cluster.frame) == expected_ns
+
+
+def test_replaced_member_retires_while_further_revisions_arrive():
+    cluster = start_cluster()
+    *kept, removed = cluster.settings.sector.replicas
+    cluster.change_sector(replicas=(*kept, replace(removed, node=3)), retiring=(removed,))
+    cluster.start_replica(3)
+    is_retired = []
+    for _ in range(14):
+        cluster.run_frames(13)
+        cluster.change_sector()
+        status = cluster.replicas[removed.node].get_replication_status(cluster.read_clocks())
+        is_retired.append(status.is_retired)
+    assert not is_retired[0]
+    assert any(is_retired)  # It is false again until the members report each further epoch.

@@ -241,3 +241,26 @@ def test_transfer_within_one_segment_is_progress(clock, bytes_per_s):
     with contextlib.suppress(ClusterError):
         progress.wait_for_sectors(fetch_state, [0], (0,), lambda _: None)
     assert clock.now_s == pytest.approx(500 if bytes_per_s > 10 else 120, abs=2)
+
+
+def wait_during_changes(clock, build_changes):
+    """Wait for a move while the revision rises every second, and the replicas follow in 3 s."""
+
+    def fetch_state():
+        count = min(int(clock.now_s), 60)
+        site = replace(SITE, revision=2 + count, **build_changes(count))
+        revision = int(clock.now_s) - 1
+        replicas = (replace(item, revision=revision) for item in build_copying_replicas(0).values())
+        nodes = zip(SITE.nodes, replicas, strict=True)
+        return site, ClusterView({node: build_node_status(node, item) for node, item in nodes})
+
+    progress.wait_for_sectors(fetch_state, [0], (0,), lambda _: None)
+    return clock.now_s
+
+
+def test_saves_of_maps_do_not_prolong_a_move(clock):
+    assert wait_during_changes(clock, lambda count: {"map_hashes": ((0, f"{count:064}"),)}) < 4
+
+
+def test_move_waits_for_other_changes(clock):
+    assert wait_during_changes(clock, lambda count: {"retention_days": 1 + count}) >= 63

@@ -4,6 +4,8 @@ import time
 from collections.abc import Callable, Container, Iterable, Sequence
 from typing import Final
 
+from msgspec.structs import replace
+
 from polefuse.admin.cluster_client import ClusterError
 from polefuse.admin.cluster_view import (
     ClusterView,
@@ -60,6 +62,17 @@ class ProgressMeter:
         return has_progress
 
 
+def ignore_map_saves(previous: Site | None, newest: Site) -> Site:
+    """Return previous if newest only has other maps, and else newest.
+
+    Maps can be saved faster than a sector reaches their revisions, and no replica needs them.
+    """
+    if previous is None:
+        return newest
+    fields = {name: getattr(previous, name) for name in ("revision", "lineage", "map_hashes")}
+    return previous if replace(newest, **fields) == previous else newest
+
+
 def wait_for_sectors(
     fetch_state: Callable[[], tuple[Site, ClusterView]],
     sector_ids: Iterable[int],
@@ -75,9 +88,10 @@ def wait_for_sectors(
     meter, awaited_ids, deferred_count = ProgressMeter(), set(sector_ids), 0
     progress_s = report_s = time.monotonic()
     unobstructed_s = dict.fromkeys(awaited_ids, progress_s)
+    site: Site | None = None
     while awaited_ids:
-        site, view = fetch_state()
-        now_s = time.monotonic()
+        newest, view = fetch_state()
+        site, now_s = ignore_map_saves(site, newest), time.monotonic()
         pending: list[PendingWork] = []
         is_required = False  # whether a move, or a revision that is not in force, needs pending
         for sector in (sector for sector in site.sectors if sector.id in awaited_ids):

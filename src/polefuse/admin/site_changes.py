@@ -12,7 +12,7 @@ from polefuse.admin.connection import OvertakenError, SiteConnection
 from polefuse.admin.directory_updates import prepare_key_files
 from polefuse.admin.histories import HistoryOperator, list_interrupted_sectors
 from polefuse.admin.map_transfers import MapTransfers
-from polefuse.admin.progress import wait_for_sectors
+from polefuse.admin.progress import ignore_map_saves, wait_for_sectors
 from polefuse.admin.pull import report_as_applied, save_directory
 from polefuse.admin.rebase import rebase_target
 from polefuse.config.access import exclude_intersections
@@ -150,12 +150,14 @@ def _apply_steps(connection: SiteConnection, target: Site, vacated_ids: set[int]
     }
     view, is_first_step = connection.fetch_view(), True
     connection.adopt_revisions(view, adopts_site=False)
+    awaited: Site | None = None
     while True:
         base = connection.site
+        awaited = ignore_map_saves(awaited, base)
         migrating_ids = {
             sector.id
             for sector in base.sectors
-            if sector.retiring and any(list_pending_work(base, sector, view))
+            if sector.retiring and any(list_pending_work(awaited, sector, view))
         }
         if step := plan_next_step(base, target, migrating_ids):
             try:

@@ -1,5 +1,7 @@
 """Moves the group to its target configuration: bootstrap, epoch changes and retirement."""
 
+import itertools
+
 from polefuse.constants import FRAME_PERIOD_NS, REPLICA_COUNT
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.consensus.decision_stream import DecisionStream
@@ -207,14 +209,19 @@ class Reconfigurer:
 
 
 def is_retired(membership: Membership, learner: Learner) -> bool:
-    """Return whether this replica is removed and every member has stored its outcomes."""
-    members = membership.epochs.get_members(MAX_FRAME)
-    if membership.is_change_pending or membership.node in (*members, *membership.target.members):
+    """Return whether this replica is removed and every member has stored its outcomes.
+
+    Later revisions that keep the members do not matter, since they may follow without an end.
+    """
+    members, epochs = membership.epochs.get_members(MAX_FRAME), membership.epochs.items
+    if not epochs or membership.node in (*members, *membership.target.members):
         return False
-    start, stop = (
-        membership.epochs.items[0].first_frame,
-        membership.epochs.items[-1].first_frame + 1,
+    if membership.is_change_pending and set(members) != set(membership.target.members):
+        return False
+    *_, first_with_members = itertools.takewhile(
+        lambda epoch: set(epoch.configuration.members) == set(members), reversed(epochs)
     )
+    start, stop = epochs[0].first_frame, first_with_members.first_frame + 1
     summaries = membership.get_current_summaries()
     outcomes = learner.stored.subtract(learner.lost)
     outcomes.remove_range(0, learner.expiry_frame)

@@ -1,0 +1,15 @@
+# Frequent map saves kept `site replace-node` waiting
+
+**Found by** a tester model. With a save every 1.3 s, the command ended only after the saves had stopped, at 43 s instead of 9.
+
+**Causes.** Every save is a site revision, which each shard decides as an epoch about 2.3 s later. Two conditions waited for the newest revision, and so never held.
+
+- The command compared the replicas with the site that it had just fetched. It now keeps its site while newer ones differ only in their maps.
+- A removed replica retired only if no revision was pending, and if the members had stored the frames up to the newest epoch, which lay in the future.
+  It now ignores revisions that keep the members. It has no vote after the first epoch of those members, so the later frames do not depend on it.
+
+The first fix alone left the script failing. With both, the command took 14 s.
+
+We did not stop saves from starting epochs. All members must propose the same target, so that would need a revision per sector in the site file.
+
+**Tests.** `test_saves_of_maps_do_not_prolong_a_move` and `test_replaced_member_retires_while_further_revisions_arrive`.
