@@ -41,5 +41,5 @@ On the final source, layouts 3000 to 3095 have 0.00, 0.0, 0.00, 0.07 and 2.00. T
 
 - False objects on that recording nearly doubled, as above. A lasting, confident false source where no other sensor has seen traffic cannot be told from a road user.
 - On 56 tuning scenes of the external suite, the error rose from 2.70 to 2.83%, and false alarms from 24 to 26 an hour. The same collisions' share, 90%, is warned.
-- [Weak radar ghosts](bug-weak-radar-ghosts-published.md) beside the lanes are now published.
+- [Weak radar ghosts](bug-weak-radar-ghosts-published.md) beside the lanes were published, until that entry's fix. It also took back most of the first cost.
 - Each pole's declared polygons take 1.5 kB. No format changed.

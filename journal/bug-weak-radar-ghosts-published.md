@@ -1,12 +1,48 @@
-# Weak radar ghosts beside the lanes are published
+# Weak radar ghosts beside the lanes were published
 
-**Found by** a tester model, on real processes. **It is open,** and a regression of [bounded misses](bounded-misses.md). A radar reported a ghost at 0.6, 17° beside 30% of the moving cars,
+**Found by** a tester model, on real processes, as a regression of [bounded misses](bounded-misses.md). A radar reported a ghost at 0.6, 17° beside 30% of the moving cars,
 inside the declared fields of two cameras. Of 1,000 results, 86 to 200 had a false alarm, against 0 to 7 before.
 
-**Likely causes,** which were not isolated. A camera is no witness where it has seen no traffic, even inside its declared field. Also, the codec sends a radar's scores from 0.5 to 0.75 as one value,
-which counts as confident and limits the misses to 1.5. Only a ghost right behind an object is exempt from both.
+**Cause.** At 5 bytes, a radar's score has three bits, and decodes to 0.51, 0.69 or 0.82. The ghost therefore counted as confident, which limits the misses to 1.5, and the cameras had seen no traffic there.
+Only a ghost right behind an object was exempt. Even unlimited misses of two cameras do not outweigh that score.
 
-**Next step.** No fix was tried. Let misses count inside a declared field against a slot that scores below its sensor's road users. That alone would hide the radar's cyclist at 0.72 again, so the codec must resolve those scores.
-The change was not undone, because the old bug erased road users at any score.
+**Fix.** `existence/echoes.py` tests the geometry instead. A weak target of a radar alone is an echo if it has always moved with a confirmed object: behind it, at its range and another bearing, or abreast and further away.
+An echo is an explanation of its own, with odds of exp(M − 1.5), so it is still published where no other sensor can see.
 
-**Test.** `test_weak_radar_ghost_in_the_declared_fields_of_four_cameras_is_not_published`, an expected failure.
+The scenes have signalized traffic, 2 to 4 poles and one radar, for 60 s. Half declare their fields. The radar adds ghosts at 0.6 for 30% of the vehicles, with random angles and distances.
+In the last column it is instead the only sensor that sees those vehicles and all cyclists, at 0.72. Cells are false objects per 100 road users and alarms, of 15 scenes. No road user was missed in the first three columns.
+
+| Version | Side lobe | Second reflection | Wall | Missed per 100, and in the worst scene |
+|---|---|---|---|---|
+| Seeds 800 to 814: before | 5.3, 1,187 | 1.9, 177 | 5.0, 574 | 0.01, 0.07 |
+| A slot is an echo while it has recently had a source | 0.2, 13 | 0.5, 10 | 2.0, 184 | 0.96, 5.2 |
+| A slot that has once moved alone for 0.8 s never is, nor one that stands; a radius of 30 m | 0.1, 13 | 0.5, 20 | 0.3, 32 | 0, 0 |
+| New seeds 1000 to 1014: before | 6.0, 1,587 | 3.0, 307 | 5.3, 685 | 0, 0.02 |
+| Nor one that another sensor has followed (chosen) | 0.4, 21 | 0.9, 45 | 0.3, 0 | 0, 0 |
+
+The second row looked like a fix until its last column was measured: cars that leave a queue together travel in lockstep for seconds.
+More bits for the score were not tried. They would change the released bundle, and a ghost at 0.7 would remain.
+
+**Tests.** `tests/fusion/test_radar_ghosts.py`.
+
+**Cost.** A real road user is withheld if only a radar detects it, below 0.77 and below its usual scores, while cameras face it, and it has kept an echo's position since it came into view. That lasts until it stops, or has left that position for 1.6 s.
+A standing ghost is still published. No physical radar was tried.
+
+## False objects amid clutter
+
+Bounded misses had also raised those from 4.2 to 7.7 per 100, since a sensor that had seen no traffic at a place no longer counted there. That protects a weak road user behind a building from being taken for a permanent source.
+But clutter and transient sources lose their odds with time, so misses only delay a road user in those terms. They now count there, up to 1.5.
+
+| Misses where a sensor has seen no traffic count | False, missed per 100 amid clutter | False on fitted PETS |
+|---|---|--:|
+| Nowhere (before) | 7.1, 2.75 | 9.7 |
+| For clutter and transient sources | 5.3, 2.82 | 9.2 |
+| Also in the decay of support and motion | 4.5, 2.90 | 9.4 |
+| Everywhere, which erases that road user | 4.5, 2.91 | 9.4 |
+| As in the third row, but up to 1.5 (chosen) | 4.5, 2.92 | 9.1 |
+| That, with [the lower rate of transient sources](bug-weak-detection-late-after-start.md) (shipped) | 5.0, 2.95 | 9.3 |
+
+So PETS did not rise from 4 to 10 through the misses. That came with [the fit's wider gates](bug-fitted-bundle-lost-precision.md), which gained 9 points of AP, and it is unchanged.
+Each figure is one run. Unfitted PETS moved between 26 and 36 without a pattern, from 31, and ended at 36.
+
+The 81 external scenes with correct surveys among seeds 5000 to 5095 have an error of 2.9%, 88.5% of the collisions warned and 19 false alarms an hour, before and after.

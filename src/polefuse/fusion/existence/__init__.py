@@ -19,7 +19,8 @@ Term | Meaning
   traffic. A neighbour or a long vehicle in the line of sight leaves a fifth of v. A shelter or
   darkness can hide a road user from all other sensors, so M is at most 1.5 if the slot stands or a
   sensor is confident of it. Otherwise it counts 1.5-fold, up to 8. K and V fall by M per second, or
-  by 4 M if the slot stands.
+  by 4 M if the slot stands. That fall, clutter and transient sources only delay a road user. For
+  them, a sensor that has seen no traffic there counts too, as far as M stays below 1.5.
 - E: Σ -log(1 - P_d) over the images since the last hit, at most 6 per second and sensor. P_d is
   lower for a slot that the sensor has often missed and found again. A lost or ungranted image adds
   nothing.
@@ -33,9 +34,10 @@ metres of uncertainty, and for a fast first step in a standing queue. The part o
 then shrinks with the position's variance and with the doubt of `ranking`, which ranks the objects.
 
 A sensor is confident of a slot that it has scored for about a second at 0.68 or more, or nearly as
-it scores its road users. The exception is a radar's possible echo: a slot that only it has, below
-its usual scores and below 0.77, that moves along right behind an object that another sensor
-confirms. Misses count against that also where the other sensors have seen no traffic.
+it scores its road users. The exception is a radar's possible echo (`echoes`): a slot that only it
+has, below its usual scores and below 0.77, that has always moved with an object that another sensor
+confirms. It lies behind that object, at the same range, or abreast as in a mirror. Misses count
+against an echo also where the other sensors have seen no traffic.
 
 A road user whom one sensor steadily scores at 0.5 or more is therefore published where no other
 sensor can see, and from about 0.7 anywhere. That takes two or three images, or up to about 12 s if

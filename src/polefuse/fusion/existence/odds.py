@@ -129,9 +129,11 @@ def _compute_threshold_shift(state: ModelState, belief: Record, view: Record) ->
 def _compute_brief_odds(state: ModelState, belief: Record, owner: Record) -> float:
     """Return the odds of clutter or of a transient source, whose scores are like the false ones."""
     sensor, parameters = state.sensors[owner.sensor_row], state.parameters[0]
-    evidence = compare_scores(sensor, belief.category, owner, parameters) + belief.miss_evidence
+    # Misses only delay a slot here, so they also count where a sensor's view is unknown.
+    miss_evidence = belief.presumed_evidence
+    evidence = compare_scores(sensor, belief.category, owner, parameters) + miss_evidence
     # Clutter can have any score, so a high one is no evidence against it.
-    clutter_odds = _convert_to_odds(belief.clutter_log_odds + max(evidence, belief.miss_evidence))
+    clutter_odds = _convert_to_odds(belief.clutter_log_odds + max(evidence, miss_evidence))
     birth_rate = parameters.standing_birth_rate
     birth_rate += get_initial_birth_rate(sensor, parameters) / parameters.transient_lifetime_s
     evidence -= belief.corroboration + belief.motion_evidence
@@ -179,6 +181,8 @@ def _compute_false_odds(state: ModelState, slot: Record, index: int, frame: int)
             _update_motion(state, slot, belief, owner)
         odds = _compute_brief_odds(state, belief, owner) + _compute_shared_odds(state, index)
         odds += _compute_permanent_odds(state, belief, owner)
+        if belief.is_echo:
+            odds += _convert_to_odds(state.parameters[0].echo_log_odds + belief.miss_evidence)
     if belief.seed_class_index != NO_CLASS and belief.inherited_age_s == 0:
         # The previous owner's conclusion stands until this one has evidence of its own.
         age_s = count_frames(belief.birth_frame, frame) * FRAME_PERIOD_S

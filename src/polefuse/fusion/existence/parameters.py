@@ -26,7 +26,7 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
 
     # What is assumed of a sensor until it has been learned.
     prior_clutter_count: Positive = 0.3  # per image
-    prior_transient_rate: Positive = 0.035
+    prior_transient_rate: Positive = 0.01
     prior_real_log_odds: LogOdds = 1.5
     prior_false_log_odds: LogOdds = -0.7
     prior_false_weight: Positive = 3.0
@@ -79,6 +79,7 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     confident_log_odds: LogOdds = 0.75  # or confidence_margin below a sensor's road users
     confidence_margin: Positive = 0.4  # confidence falls to 0 over this range
     min_witness_count: Positive = 0.5  # road users that a sensor must have seen there
+    echo_log_odds: LogOdds = -1.5  # of a slot that has always moved like one, before any misses
 
     # The evidence of motion, per metre, and its limit against each kind of false source.
     motion_slope: Positive = 1.5

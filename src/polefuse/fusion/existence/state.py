@@ -79,6 +79,7 @@ VIEW_DTYPE: Final = np.dtype(
         ("support", np.float32),  # evidence that it follows the slot, and did not hit it by chance
         ("miss_evidence", np.float32),  # against a road user, from its recent images
         ("is_familiar", np.bool_),  # at its newest miss, it had seen that category there
+        ("witness_percent", np.uint8),  # of miss_evidence; lower where it has seen little traffic
         ("label_evidence", np.float32, CLASS_COUNT),  # in seconds of labels; at least 0
         # Per axis: the stated variance of its newest token, and its sensor's scatter.
         *((name, np.float32) for name in ("variance_m2", "scatter_m2")),
@@ -95,6 +96,7 @@ BELIEF_DTYPE: Final = np.dtype(
         ("is_active", np.bool_),
         ("contradicts_traffic", np.bool_),  # its first steps have
         ("is_confident", np.bool_),  # a sensor reports it like a road user, whatever others do
+        ("is_echo", np.bool_),  # see echoes.py
         ("view_count", np.int32),
         ("birth_frame", np.int32),
         ("inherited_age_s", np.float32),  # from a history, before birth_frame
@@ -114,6 +116,8 @@ BELIEF_DTYPE: Final = np.dtype(
         ("label_counts", np.float32, CLASS_COUNT),  # of its cameras' recent likely tokens
         ("miss_evidence", np.float32),  # of all views but the owner
         ("familiar_evidence", np.float32),  # the part of the views that are is_familiar, unlimited
+        ("presumed_evidence", np.float32),  # miss_evidence, also of sensors that are no witnesses
+        ("echo_count", np.int32),
         ("joint_frame", np.int32),  # the newest image with it and an enclosing vehicle
         ("real_probability", np.float32),
     ],

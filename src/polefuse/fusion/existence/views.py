@@ -186,7 +186,7 @@ def _update_support(state: ModelState, slot: Record, index: int) -> None:
     # A slot can pass from a road user to a false source, which the misses of other sensors show.
     parameters, share = state.parameters[0], get_moving_share(slot)
     rate = share * parameters.switch_rate + (1 - share) * parameters.standing_switch_rate
-    decay = rate * belief.miss_evidence * FRAME_PERIOD_S
+    decay = rate * belief.presumed_evidence * FRAME_PERIOD_S
     belief.motion_evidence = max(belief.motion_evidence - decay, 0.0)
     belief.corroboration = max(belief.corroboration - decay, total - best, 0.0)
 

@@ -4,6 +4,7 @@ import math
 from typing import Final
 
 from polefuse.constants import BUS, CAR, PEDESTRIAN
+from polefuse.fusion.existence.echoes import update_echo
 from polefuse.fusion.existence.fields import is_in_field
 from polefuse.fusion.existence.sensors import (
     count_seen_users,
@@ -27,9 +28,7 @@ _OCCLUDER_RADIUS_M: Final = 14.0  # how far a truck or a bus can hide a road use
 _OCCLUDER_MARGIN_M: Final = 0.5
 _ADJACENT_M: Final = 2.0  # a detector may merge the boxes of closer road users
 _OCCLUDED_SHARE: Final = 0.8
-_ECHO_WIDTH_M: Final = 1.5  # across the line of sight to the object that it repeats
-_MIN_ECHO_SPEED_SHARE: Final = 0.7
-_MAX_ECHO_LOG_ODDS: Final = 1.2
+_MIN_PRESUMED_EVIDENCE: Final = 0.01
 # A sensor is confident only after this support, and this many independent scores.
 _MIN_CONFIDENT_SUPPORT: Final = 3.0
 _MIN_CONFIDENT_WEIGHT: Final = 3.0
@@ -89,50 +88,27 @@ def _limit_misses(state: ModelState, slot: Record, evidence: float, confidence: 
 
 
 @internal_kernel
-def _may_be_echo(workspace: Workspace, state: ModelState, index: int) -> bool:
-    """Return whether only a radar has slot index, weakly, and right behind a confirmed object."""
-    slots, belief, parameters = workspace.table.slots, state.beliefs[index], state.parameters[0]
-    owner = state.views[index, belief.owner_index]
-    if owner.sensor_row % SENSORS_PER_POLE == 0 or belief.corroboration > 0:
-        return False
-    real_mean = get_real_mean(state.sensors[owner.sensor_row], belief.category, parameters)
-    if owner.mean_log_odds > min(real_mean - parameters.confidence_margin, _MAX_ECHO_LOG_ODDS):
-        return False
-    pole, slot = workspace.poles[owner.sensor_row // SENSORS_PER_POLE], slots[index]
-    sight, is_behind = _compute_sight(get_position(slot), complex(pole.x_m, pole.y_m)), False
-    count = find_neighbours(workspace.grid, slot.state[X], slot.state[Y], _OCCLUDER_RADIUS_M, 0.5)
-    for other_index in workspace.grid.neighbours[:count]:
-        other = slots[other_index]
-        offset_m = (get_position(other) - get_position(slot)) * sight.conjugate()
-        is_between = offset_m.real > _ADJACENT_M and abs(offset_m.imag) < _ECHO_WIDTH_M
-        # An echo stays on that line of sight, so it is at least as fast.
-        product = slot.state[VX] * other.state[VX] + slot.state[VY] * other.state[VY]
-        is_between &= product >= _MIN_ECHO_SPEED_SHARE * (
-            other.state[VX] ** 2 + other.state[VY] ** 2
-        )
-        is_behind |= is_between and state.beliefs[other_index].corroboration > 0
-    return is_behind
-
-
-@internal_kernel
-def _compute_visibility(
-    workspace: Workspace, state: ModelState, index: int, view: Record, is_echo: bool
-) -> float:
+def _compute_visibility(workspace: Workspace, state: ModelState, index: int, view: Record) -> float:
     """Return the share of its images in which the view's sensor should have slot index.
 
-    That is 0 outside its declared field. Unless is_echo, it is also 0 where it has seen no traffic.
+    That is 0 outside its declared field. Set the view's witness_percent, which is 0 where it has
+    seen no traffic, unless the slot is an echo.
     """
-    slot, category = workspace.table.slots[index], state.beliefs[index].category
+    slot, belief = workspace.table.slots[index], state.beliefs[index]
+    category = belief.category
     sensor, pole_row = state.sensors[view.sensor_row], view.sensor_row // SENSORS_PER_POLE
     pole, min_count = workspace.poles[pole_row], state.parameters[0].min_witness_count
     offset_m = get_position(slot) - complex(pole.x_m, pole.y_m)
     count = count_seen_users(sensor, category, offset_m)
     view.is_familiar = count >= min_count
-    count += count_seen_users(sensor, 1 - category, offset_m) + is_echo * min_count
-    is_pedestrian = slot.estimate.class_index == PEDESTRIAN
-    if count == 0 or not is_in_field(state.fields[pole_row], pole, offset_m, is_pedestrian):
+    count += count_seen_users(sensor, 1 - category, offset_m) + belief.is_echo * min_count
+    view.witness_percent = math.ceil(100 * min(count / min_count, 1.0))
+    if count == 0 and belief.corroboration >= state.parameters[0].max_support:
         return 0.0
-    return float(get_visibility(sensor, category, offset_m) * min(count / min_count, 1.0))
+    is_pedestrian = slot.estimate.class_index == PEDESTRIAN
+    if not is_in_field(state.fields[pole_row], pole, offset_m, is_pedestrian):
+        return 0.0
+    return float(get_visibility(sensor, category, offset_m))
 
 
 @internal_kernel
@@ -154,8 +130,9 @@ def update_visibility(workspace: Workspace, state: ModelState, index: int) -> No
     slot, belief = workspace.table.slots[index], state.beliefs[index]
     parameters, neighbour_count, total = state.parameters[0], -1, 0.0
     speed_m_s, belief.familiar_evidence = measure_length(complex(slot.state[VX], slot.state[VY])), 0
-    is_echo = _may_be_echo(workspace, state, index)
-    confidence = 0.0 if is_echo else _measure_confidence(state, index)
+    presumed_total = 0.0
+    update_echo(workspace, state, index)
+    confidence = 0.0 if belief.is_echo else _measure_confidence(state, index)
     is_present = belief.departure_evidence < 1 and belief.duplicate_log_odds < -1
     belief.is_confident = is_present and confidence == 1
     for view_index, view in enumerate(state.views[index, : belief.view_count]):
@@ -164,18 +141,20 @@ def update_visibility(workspace: Workspace, state: ModelState, index: int) -> No
         pole_m, visibility, evidence = complex(pole.x_m, pole.y_m), 0.0, 0.0
         is_witness = sensor.has_tokens and not pole.is_doubtful
         if view.miss > 0 and is_witness and belief.corroboration < 2 * parameters.max_support:
-            visibility = _compute_visibility(workspace, state, index, view, is_echo)
+            visibility = _compute_visibility(workspace, state, index, view)
         if visibility > 0:
-            if neighbour_count < 0:
+            if neighbour_count < 0 and view.witness_percent:
                 x_m, y_m = slot.state[X], slot.state[Y]
                 neighbour_count = find_neighbours(workspace.grid, x_m, y_m, _OCCLUDER_RADIUS_M, 0.5)
-            is_occluded = _is_occluded(workspace, index, pole_m, neighbour_count)
+            count = neighbour_count if view.witness_percent else 0
+            is_occluded = _is_occluded(workspace, index, pole_m, count)
             visibility *= parameters.max_visibility * (1 - _OCCLUDED_SHARE * is_occluded)
             evidence = -math.log(1 - visibility)
         gain = weight * min(sensor.period_s / parameters.miss_time_s, 1.0)
         view.miss_evidence += gain * (evidence - view.miss_evidence)
         if view_index != belief.owner_index:
-            total += view.miss_evidence
+            total += view.miss_evidence * 0.01 * view.witness_percent
+            presumed_total += view.miss_evidence
             belief.familiar_evidence += view.miss_evidence * view.is_familiar
         if weight > 0 and belief.is_confident and is_proven(belief):
             weight *= sensor.period_s * (speed_m_s / _OPPORTUNITY_M + 1 / _OPPORTUNITY_S)
@@ -183,3 +162,8 @@ def update_visibility(workspace: Workspace, state: ModelState, index: int) -> No
                 sensor, belief.category, get_position(slot) - pole_m, view.hit, weight
             )
     belief.miss_evidence = _limit_misses(state, slot, total, confidence)
+    belief.presumed_evidence = belief.miss_evidence
+    if presumed_total > total + _MIN_PRESUMED_EVIDENCE:
+        # One obstacle can hide the place from all of them, so they have the lower limit.
+        presumed = _limit_misses(state, slot, presumed_total, 1.0)
+        belief.presumed_evidence = max(presumed, belief.miss_evidence)

@@ -1,0 +1,94 @@
+"""Finds a radar's weak targets that only repeat another object.
+
+Their scores cannot show it, since a token resolves a radar's scores from 0.6 to 0.75 as one value.
+But an echo exists only with its source, whereas a road user travels beside another for a part of
+its way at most.
+"""
+
+from typing import Final
+
+from polefuse.fusion.existence.sensors import get_real_mean
+from polefuse.fusion.existence.state import ModelState
+from polefuse.fusion.existence.views import get_position
+from polefuse.fusion.geometry import measure_length
+from polefuse.fusion.grid import find_neighbours
+from polefuse.fusion.slots import SENSORS_PER_POLE, VX, VY, Record, X, Y
+from polefuse.fusion.workspace import Workspace
+from polefuse.jit import internal_kernel
+
+_MAX_LOG_ODDS: Final = 1.2
+_MIN_SPEED_M_S: Final = 2.0  # Slower objects keep their offsets from each other anyway.
+_SEARCH_RADIUS_M: Final = 30.0
+_POSITION_TOLERANCE_M: Final = 1.2
+_VELOCITY_TOLERANCE: Final = 0.35  # relative to the source's speed
+_REFLECTION_RANGE_M: Final = (2.0, 14.0)  # behind the source
+_MIN_LOBE_COSINE: Final = 0.8
+_MIN_MIRROR_OFFSET_M: Final = 4.0  # more than the width of a lane
+# A slot's echo_count is its frames with a source minus those without. At the lower limit, the slot
+# has moved on its own, and is not tested again. Nor is one that other sensors have followed, or
+# that a previous owner has published.
+_INDEPENDENT_COUNT: Final = -8
+_MAX_ECHO_COUNT: Final = 8
+_INDEPENDENT_SUPPORT: Final = 5.0
+
+
+@internal_kernel
+def _get_velocity(slot: Record) -> complex:
+    return complex(slot.state[VX], slot.state[VY])
+
+
+@internal_kernel
+def _may_repeat(slot: Record, source: Record, radar_m: complex) -> bool:
+    """Return whether slot lies and moves as an echo of source would, for a radar at radar_m."""
+    position_m, source_m = get_position(slot) - radar_m, get_position(source) - radar_m
+    range_m, source_range_m = measure_length(position_m) + 1e-6, measure_length(source_m) + 1e-6
+    expected_m_s, excess_m = _get_velocity(source), range_m - source_range_m
+    speed_m_s = measure_length(expected_m_s) + 1e-6
+    rotation = position_m * source_m.conjugate() * (1 / (range_m * source_range_m))
+    # A wall along the road mirrors the source to a greater range.
+    offset_m = (position_m - source_m) * expected_m_s.conjugate() * (1 / speed_m_s)
+    is_match = abs(offset_m.real) < _POSITION_TOLERANCE_M and excess_m > 0
+    is_match &= abs(offset_m.imag) > _MIN_MIRROR_OFFSET_M
+    if abs(excess_m) < _POSITION_TOLERANCE_M and rotation.real > _MIN_LOBE_COSINE:
+        # A side lobe turns it about the radar.
+        is_match, expected_m_s = True, expected_m_s * rotation
+    elif abs(rotation.imag) * source_range_m < _POSITION_TOLERANCE_M and rotation.real > 0:
+        # A second reflection has its bearing, and adds a constant to its range.
+        is_match = _REFLECTION_RANGE_M[0] < excess_m < _REFLECTION_RANGE_M[1]
+        across_m_s = (expected_m_s * source_m.conjugate()).imag / source_range_m
+        expected_m_s += 1j * source_m * (across_m_s * excess_m / source_range_m**2)
+    error_m_s = measure_length(_get_velocity(slot) - expected_m_s)
+    return bool(is_match and error_m_s < _VELOCITY_TOLERANCE * speed_m_s)
+
+
+@internal_kernel
+def _is_weak_radar_target(state: ModelState, index: int) -> bool:
+    belief, parameters = state.beliefs[index], state.parameters[0]
+    owner = state.views[index, belief.owner_index]
+    if belief.corroboration > 0 or owner.sensor_row % SENSORS_PER_POLE == 0:
+        return False
+    real_mean = get_real_mean(state.sensors[owner.sensor_row], belief.category, parameters)
+    return bool(owner.mean_log_odds <= min(real_mean - parameters.confidence_margin, _MAX_LOG_ODDS))
+
+
+@internal_kernel
+def update_echo(workspace: Workspace, state: ModelState, index: int) -> None:
+    """Set is_echo if slot index moves, and has always done so with a source that others confirm."""
+    slots, belief = workspace.table.slots, state.beliefs[index]
+    slot, belief.is_echo = slots[index], False
+    if belief.corroboration > _INDEPENDENT_SUPPORT or slot.seed_score >= 0.5:
+        belief.echo_count = _INDEPENDENT_COUNT
+    if belief.echo_count <= _INDEPENDENT_COUNT or not _is_weak_radar_target(state, index):
+        return
+    if measure_length(_get_velocity(slot)) < _MIN_SPEED_M_S:
+        return
+    owner, has_source, is_corroborated = state.views[index, belief.owner_index], False, False
+    pole = workspace.poles[owner.sensor_row // SENSORS_PER_POLE]
+    count = find_neighbours(workspace.grid, slot.state[X], slot.state[Y], _SEARCH_RADIUS_M, 0.5)
+    for other in workspace.grid.neighbours[:count]:
+        if other != index and _may_repeat(slot, slots[other], complex(pole.x_m, pole.y_m)):
+            has_source = True
+            is_corroborated |= state.beliefs[other].corroboration > 0
+    if owner.hit:
+        belief.echo_count = min(belief.echo_count + 2 * has_source - 1, _MAX_ECHO_COUNT)
+    belief.is_echo = belief.echo_count > 0 and (is_corroborated or not has_source)
