@@ -36,4 +36,8 @@ Their clock errors are random within 10 s, or aligned so that all hellos fall in
 Thinning does not prevent the one excess, which lasted one frame, and it keeps two thirds of the poles out. Not tried: at these budgets a rebooted pole is silent for 3.1 s,
 so plans could reserve a hello in every frame for the silent poles alone. At 0.25 Mbit/s, 25 cut poles would then take half of the budget.
 
+**How often it happens.** With random errors and 12 further seeds, the peak frame had 95 to 103% of the budget at 0.15 Mbit/s, 91 to 98% at 0.25, and 88 to 91% at 0.5. One frame of 5,400 exceeded it, by 3%.
+The aligned case needs each pole's error to depend on its ID. A reservation for the silent poles would close the gap, but with a quarter of the poles cut it halves a budget of 0.25 Mbit/s.
+Halving that budget [costs 15 points](bug-floor-gives-one-grant.md) with all poles, which is why we did not build it: the brief allows 5 points for that cut. The bug stays open.
+
 **Tests.** `tests/sector/test_uplink_budget.py`, and `wrong_clock` in `tests/known_issues/test_uplink.py`, which is expected to fail.
