@@ -21,6 +21,7 @@ from polefuse.storage.replica_directory import FILE_HEADER_BYTES, ReplicaDirecto
 from polefuse.storage.requests import (
     DeleteHistory,
     LoadVotes,
+    PlanRecord,
     ReadHistory,
     SealRecord,
     WriteHistory,
@@ -86,6 +87,15 @@ def test_vote_files_are_reused_without_their_stale_votes(file_system):
     completion = execute_request(Storage(file_system), LoadVotes())
     assert (completion.records, completion.corrupt_record_count) == ([SealRecord(2)] * 2, 0)
     assert count_bytes(file_system) == byte_count
+
+
+def test_new_vote_file_is_extended_for_few_of_its_votes():
+    disk, byte_counts = MemoryDisk(), set()
+    storage = open_storage(disk)
+    for frame in range(100):
+        execute_request(storage, WriteVotes([PlanRecord(frame, bytes(17_000))]))
+        byte_counts.add(count_bytes(disk))
+    assert len(byte_counts) <= 6 and max(byte_counts) < 1.2 * 100 * 5 * DISK_BLOCK_BYTES
 
 
 def find_checkpoint_end(data):

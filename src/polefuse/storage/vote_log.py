@@ -34,6 +34,9 @@ _MIN_PADDING: Final = bytes(256)
 _END_MARKER: Final = bytes(RECORD_HEADER_BYTES)
 # A batch that extends its file also allocates the new size divided by this.
 _GROWTH_DIVISOR: Final = 6
+# Or, for a vote, space for this many more up to a limit. An extension takes a thread and a sync
+# of the file's metadata, and every start begins with empty files.
+_GROWTH_BATCH_COUNT, _MAX_BATCH_GROWTH_BYTES = 16, 512 << 10
 
 
 class VoteLog:
@@ -144,7 +147,8 @@ class VoteLog:
         if not offset:
             self._own_headers[name].add(batch[:RECORD_HEADER_BYTES])
         if end_offset + RECORD_HEADER_BYTES > self._sizes.get(name, 0):
-            padding += bytes(end_offset // _GROWTH_DIVISOR)
+            vote_bytes = min(_GROWTH_BATCH_COUNT * len(batch), _MAX_BATCH_GROWTH_BYTES)
+            padding += bytes(max(end_offset // _GROWTH_DIVISOR, vote_bytes if offset else 0))
             self._sizes[name] = end_offset + len(padding)
         try:
             self._directory.overwrite(name, offset, batch + padding)
