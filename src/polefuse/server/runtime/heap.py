@@ -9,6 +9,7 @@ import ctypes
 import itertools
 import math
 import mmap
+import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -35,6 +36,9 @@ _POPULATED_BYTES_PER_CALL: Final = 256 << 10
 _POPULATION_PAUSE_S: Final = 0.003
 _RELEASE_DELAY_S: Final = 1.0
 _ALLOCATION_LOCK: Final = threading.Lock()
+# Since the latest trim. Repeating the call for such a page would still interrupt every core.
+_collapsed_addresses: Final[set[int]] = set()
+os.register_at_fork(after_in_child=_collapsed_addresses.clear)
 
 
 def use_single_arena() -> None:
@@ -74,9 +78,14 @@ def collapse_huge_pages(timeout_s: float = _COLLAPSE_TIMEOUT_S, pause_factor: fl
             if not is_enabled or time.monotonic() > deadline_s:
                 return
             page = ctypes.c_void_p(address), ctypes.c_size_t(_HUGE_PAGE_BYTES)
-            if not _LIBC.mincore(*page, residency) and 2 * residency.raw.count(0) < len(residency):
+            if _LIBC.mincore(*page, residency):
+                continue
+            if absent_count := residency.raw.count(0):
+                _collapsed_addresses.discard(address)
+            if 2 * absent_count < len(residency) and address not in _collapsed_addresses:
                 start_s = time.thread_time()
-                _LIBC.madvise(*page, _MADV_COLLAPSE)
+                if not _LIBC.madvise(*page, _MADV_COLLAPSE):
+                    _collapsed_addresses.add(address)
                 time.sleep(pause_factor * (time.thread_time() - start_s))
 
 
@@ -130,6 +139,7 @@ def release_free_pages() -> None:
     """Return the heap's unused pages to the kernel, which takes 1 to 2 ms."""
     if _IS_GLIBC:
         _LIBC.malloc_trim(ctypes.c_size_t(0))
+    _collapsed_addresses.clear()
 
 
 def start_heap_maintenance() -> None:
