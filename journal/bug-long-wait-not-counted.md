@@ -46,6 +46,8 @@ The remaining ten were not traced. The likely cause for pedestrians is a wait 2.
 
 So simulated traffic hardly has this case: the error there was already below 1%, and only the fuzzer shows the gain.
 
-**Cost.** The analysis of a minute took 17 to 27% more CPU time in the field world, and 25 to 75% more in the congested grid, in single runs on a busy machine. That includes [the new coverage](bug-crosswalks-and-buildings.md). A car that leaves after parking within 26 m of the centre makes the writer read all 10 files, which an S3 archiver downloads.
+**Cost.** In three alternating runs on a busy machine, archiving the field world took 1.4 to 2.4 s of CPU time instead of 1.6 to 1.8 s, and the congested grid 1.3 to 2.0 s instead of 1.0 to 1.4 s. That includes [the new coverage](bug-crosswalks-and-buildings.md). A car that leaves after parking within 26 m of the centre makes the writer read all 10 files, which an S3 archiver downloads.
 
 **Tests.** `test_bus_that_waits_long_after_the_centre_is_counted_once`, `test_road_users_with_a_long_wait_are_counted_once` and `test_vehicle_that_creeps_through_in_a_queue_is_counted_once`.
+
+The reproduction now counts all 6 road users. Its copy says `shard=` for `sector=` in the archive's paths.
