@@ -23,3 +23,49 @@ What remains is the resumption, which unpacks two outcomes and seeds the slots, 
 
 A standby now holds about 18 MiB more per shard of 50 intersections. It needed that memory after a takeover anyway.
 The pipeline of a changed layout is still created, and touched, in its first frame.
+
+## Shards of three
+
+A shard of three or four sectors takes 15 to 20% less CPU time per result than one of two, but its first takeover had been late. The same hook, on an AMD EPYC VM with 75 intersections per shard, gave
+23 ms for a first fusion, against 8 to 11 ms for a usual one. No item of it exceeded 3.5 ms.
+
+| Item | Cost | Change |
+|---|--:|---|
+| The calibration's snapshot | 3.5 ms | Two loops over the intersections are array operations. |
+| The steady objects | 1.2 ms | Only `detections` reads them, so other bundles skip them. |
+| Page faults in the calibration's logs, the planner's tokens and the unobserved areas | About 600 | They are populated with the other arrays, for about 3 MiB per replica. |
+
+A first fusion then took 17.8 ms where a usual one took 9.7, as the medians of one run. What remains is flat: seeding the slots 2.7 ms, the inherited impairments 1, and the first outcome and plan 1 each.
+
+### Shorter steps
+
+A trace of each input showed that the queue mattered more. Every vote of a takeover waited up to 15 ms behind the kernels of another shard's fusion, which ran as one step, and a takeover has four such waits.
+They now run as three steps, of 2.8, 2.6 and 1.9 ms for 75 intersections. In the three cases of `benchmarks/steal_bursts.py` with all nodes, late frames fell from 47 to 40, which is within the noise.
+
+### The last close
+
+Each pole of a further sector had moved the last close forward by 0.32 ms, on any machine. That is now only the upper bound: a shard allows 3.5 times the measured work of its frames.
+On this machine, a shard of four with `compact` then waits for uploads as long as a single sector.
+
+### The size
+
+Each run had three nodes of one core. With `spike_fraction = 0.15` every frame waits until its last batch, which is the worst case, and each node in turn was paused for 1.2 s, five times in all.
+
+| Bundle | Intersections | Size | CPU per result, ms | Usual and first fusion, ms | Slowest, ms | Late | Takeovers that abstained | Run |
+|---|--:|--:|--:|---|--:|--:|--:|---|
+| `compact` | 300 | 2 | 0.399 | 7.1, 12.4 | 226 | 0 | 0 | Valid |
+| `compact` | 300 | 3 | 0.334 | 9.7, 17.8 | 230 | 0 | 0 | Valid |
+| `compact` | 300 | 4 | 0.334 | 13.3, 21.2 | 230 | 0 | 0 | Valid, on a busier machine |
+| `dense` | 225 | 3 | 0.364 | 10.4, 16.4 | 210 | 0 | 0 | Invalid |
+| `detections` | 100 | 2 | 0.559 | 12.8, 17.5 | 210 | 0 | 0 | Invalid, on a busier machine |
+| `detections` | 75 | 3 | 0.427 | 9.2, 14.9 | 193 | 0 | 0 | Valid |
+| `detections` | 100 | 4 | 0.529 | 24.1, 31.4 | 205 | 0 | 3 of 9 | Invalid, on a busier machine |
+
+The default is three. Four holds with `compact`, but a shard keeps its size when its bundle changes. With `detections` its last close moved to 93 ms, which loses the uploads of a spike, and a third of its takeovers abstained.
+Between zones that are over 10 ms apart, the round trips take that reserve, so the default there stays two.
+
+### What failed, or was not built
+
+- **Runs with simulated zones** made every size late. The simulator delays a link inside the sender's event loop, so a message that is due waits for that worker's next fusion.
+- **Runs beside other programs** were invalid until the run had more scheduler weight: with autogroups, the idle priority of another session has no effect.
+- **Seeding the slots while the promise is awaited** would hide about 5 ms between near nodes. Distant standbys prepare nearly every frame, and on a busy worker that wait is not idle.

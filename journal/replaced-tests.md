@@ -309,3 +309,9 @@ The fixes of [crosswalks and rankings](bug-crosswalks-and-buildings.md) and of [
 - `test_intersections_are_ranked_per_observed_hour` and one case of `test_rate_has_only_the_conflicts_of_the_observed_time` expected the vehicles' hours for a ranking of all kinds, which was the bug.
 - `test_conflicts_without_a_rate_rank_above_an_intersection_without_conflicts` hides a quarter of the intersection, since a corner building no longer takes its rate.
 - The expected failures of `known_issues/test_studies.py` became wider tests in `studies/test_movements.py`, `archive/test_queries.py` and `archive/test_follower.py`.
+
+[Shorter fusion steps](first-takeover.md#shorter-steps) and [parallel writes](stalled-owners.md#slow-disks) changed these:
+
+- The model of `SharedWorkers` divides its fusion step of 40% into 15, 14 and 11%, as the code now does. `test_inputs_between_the_steps_of_a_fusion_change_no_outcome` expects six yields per frame instead of four.
+- `test_radio_spike_beside_a_slow_quorum_is_on_time_and_keeps_the_owner` needs commits of 140 ms. Its two writes now overlap, so each takes 140 ms instead of 70. Its assertions are unchanged.
+- `test_default_size_follows_workers_and_poles` expects shards of three sectors.

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from polefuse.config import pole_edits, site_edits
 from polefuse.config.configuration import validate_change
 from polefuse.config.pole_file import list_replica_addresses
-from polefuse.config.shards import group_sectors
+from polefuse.config.shards import choose_shard_size, group_sectors
 from polefuse.config.site import Sector, ZoneLink, count_radio_sectors, merge_sectors
 from polefuse.config.site_file import format_site, parse_site
 from polefuse.config.site_validation import validate_site
@@ -102,9 +102,9 @@ def test_only_new_and_near_sectors_are_grouped():
     ("sector_count", "intersection_count", "workers", "sizes"),
     [
         (6, 25, 2, [1] * 6),
-        (8, 25, 2, [2] * 4),
+        (8, 25, 2, [3, 3, 2]),
         (4, 25, 1, [2, 2]),
-        (24, 25, 1, [2] * 12),
+        (24, 25, 1, [3] * 8),
         (24, 5, 1, [4] * 6),
         (4, 50, 1, [1] * 4),
     ],
@@ -120,3 +120,10 @@ def test_distant_zones_get_no_shards_by_default(round_trip_ms, shard_count):
     sectors = [Sector(key, f"New {key}", (build_intersection(key),)) for key in range(4)]
     links = [ZoneLink(("east", "west"), round_trip_ms)]
     assert len(group_sectors(sectors, build_nodes(3, 1), links=links)) == shard_count
+
+
+@pytest.mark.parametrize(("round_trip_ms", "size"), [(10, 3), (11, 2), (20, 2), (21, 1)])
+def test_default_size_falls_with_the_round_trip(round_trip_ms, size):
+    sectors = build_test_site(6, 25).sectors
+    links = [ZoneLink(("east", "west"), round_trip_ms)]
+    assert choose_shard_size(sectors, build_nodes(3, 1), links) == size

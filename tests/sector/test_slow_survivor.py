@@ -28,11 +28,11 @@ def test_steal_that_begins_with_the_loss_leaves_no_frame_to_the_dead_node(seed):
 
 
 def start_with_slow_quorum(monkeypatch, commit_ms):
-    """With a member down, each commit takes two slow writes in turn."""
+    """With a member down, each commit takes two slow writes in parallel."""
     cluster = start_cluster()
     del cluster.replicas[cluster.settings.members[2]]
     cluster.run_frames(20)
-    monkeypatch.setattr("tests.support.sector_cluster.DISK_DELAY_NS", commit_ms * 10**6 // 2)
+    monkeypatch.setattr("tests.support.sector_cluster.DISK_DELAY_NS", commit_ms * 10**6)
     cluster.run_frames(50)
     return cluster
 
@@ -97,3 +97,17 @@ def test_peer_in_a_back_off_keeps_the_frames_of_a_relieved_survivor():
     cluster.replicas[healthy_node]._replica._ownership.report_overload(cluster.frame)
     cluster.run_frames(12)
     assert cluster.owner_node == healthy_node
+
+
+def test_standby_whose_relays_were_late_is_not_replaced_by_a_slow_member():
+    cluster = start_cluster()
+    owner_node, standby_node, slow_node = cluster.settings.members
+    load = cluster.worker_loads[slow_node]
+    load._update_steal = lambda *_: None
+    load.lacks_cpu = load.needs_relief = True
+    cluster.run_frames(10)
+    cluster.filter_uplink = lambda item: RADIO_DELAY_NS * (4 if item.node == standby_node else 1)
+    cluster.run_frames(3)
+    cluster.filter_uplink = lambda _: RADIO_DELAY_NS
+    cluster.run_frames(6)
+    assert set(cluster.get_status().receivers) == {owner_node, standby_node}

@@ -1,4 +1,5 @@
 from collections import defaultdict
+from random import Random
 
 import pytest
 
@@ -131,3 +132,40 @@ def test_handover_from_a_distant_primary_to_one_that_cannot_receive_is_on_time(a
         "events": [fault | {"at_s": at_s, "duration_s": 1.2}],
     }
     assert compute_report(DISTANT_SITE | document).deadline_miss_count == 0
+
+
+def build_distant_run(seed, round_trips_ms, *events):
+    return {
+        "seed": seed,
+        "duration_s": 10,
+        "site": {"intersections": 2},
+        "cluster": {"zones": 3, "zone_round_trip_ms": round_trips_ms},
+        "radio": {"spike_fraction": 0.25 * (seed % 2)},
+        "events": list(events),
+    }
+
+
+@pytest.mark.parametrize(("seed", "round_trips_ms"), [(550, [4, 60, 60]), (550, 60), (555, 60)])
+def test_primary_that_cannot_receive_beside_a_distant_member_is_on_time(seed, round_trips_ms):
+    fault = {"kind": "partition_node", "node": "primary:0", "from": "peers", "one_way": "inbound"}
+    fault |= {"at_s": 8 + Random(seed).random() / 10, "duration_s": 1.2}
+    assert compute_report(build_distant_run(seed, round_trips_ms, fault)).deadline_miss_count == 0
+
+
+@pytest.mark.parametrize(("seed", "round_trips_ms"), [(552, [4, 60, 60]), (553, 60)])
+def test_pause_of_the_primary_is_on_time_with_the_last_member_as_standby(seed, round_trips_ms):
+    random = Random(seed)
+    at_s = 8 + random.random() / 10
+    pauses = (
+        build_pause(1, at_s - 4.3 - 2 * random.random(), 1.2),
+        build_pause("primary:0", at_s, 1.2),
+    )
+    document = build_distant_run(seed, round_trips_ms, *pauses) | {"duration_s": 11}
+    assert compute_report(document).deadline_miss_count == 0
+
+
+@pytest.mark.parametrize("node", range(3))
+def test_member_whose_messages_take_110_ms_makes_nothing_late(node):
+    fault = {"kind": "degrade_links", "node": node, "delay_ms": 110, "at_s": 1.03, "duration_s": 3}
+    report = compute_report(ONE_INTERSECTION | {"duration_s": 5, "events": [fault]})
+    assert (report.violations, report.deadline_miss_count) == ([], 0)

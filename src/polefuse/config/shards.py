@@ -12,10 +12,16 @@ from polefuse.config.site import MAX_POLES_PER_SECTOR, Node, Sector, ZoneLink, m
 MAX_SECTORS_PER_SHARD: Final = 16
 # A delay spike in any of its radio sectors holds a shard's frame.
 _MAX_DEFAULT_SIZE: Final = 4
-# With 300 poles a shard takes 0.85 of the CPU time of 200, but its first takeover can be late.
-_MAX_DEFAULT_POLE_COUNT: Final = 220
-# Between zones that are further apart, a shard's longer takeover shortens the wait for uploads.
-_MAX_DEFAULT_ROUND_TRIP_MS: Final = 20
+# By the longest round trip between zones, in ms. A larger shard's takeover would shorten the wait
+# for uploads, at least with detections or on a slow machine: see journal/first-takeover.md.
+_MAX_DEFAULT_POLE_COUNTS: Final = {10: 330, 20: 220}
+
+
+def _get_max_pole_count(links: Sequence[ZoneLink]) -> int:
+    """Return the poles of the largest default shard, or 0 if the zones are too far apart."""
+    round_trip_ms = max((link.round_trip_ms for link in links), default=0)
+    limits = _MAX_DEFAULT_POLE_COUNTS.items()
+    return max((count for limit_ms, count in limits if round_trip_ms <= limit_ms), default=0)
 
 
 def choose_shard_size(
@@ -25,13 +31,11 @@ def choose_shard_size(
 
     A site with a worker for each sector has no use for shards, whose results are later.
     """
-    if any(link.round_trip_ms > _MAX_DEFAULT_ROUND_TRIP_MS for link in links):
-        return 1
     worker_count = sum(node.workers for node in nodes if not node.drained)
     if len(sectors) <= worker_count:
         return 1
     mean_pole_count = max(sum(len(sector.poles) for sector in sectors) / len(sectors), 1)
-    return max(min(int(_MAX_DEFAULT_POLE_COUNT / mean_pole_count), _MAX_DEFAULT_SIZE), 1)
+    return max(min(int(_get_max_pole_count(links) / mean_pole_count), _MAX_DEFAULT_SIZE), 1)
 
 
 def group_sectors(
@@ -48,7 +52,7 @@ def group_sectors(
     max_size = sectors_per_shard or choose_shard_size(sectors, nodes, links)
     size = math.ceil(new_count / math.ceil(new_count / max_size))  # 4 by 3 gives 2 and 2
     # Half of the limit is left for the intersections that are added later.
-    max_pole_count = MAX_POLES_PER_SECTOR // 2 if sectors_per_shard else _MAX_DEFAULT_POLE_COUNT
+    max_pole_count = MAX_POLES_PER_SECTOR // 2 if sectors_per_shard else _get_max_pole_count(links)
     open_shards: list[list[Sector]] = []
     grouped = []
     for sector in sectors:

@@ -47,8 +47,6 @@ _LATE_FRAMES: Final = 2
 _RING_FRAMES: Final = _LATE_FRAMES + 1
 # Enough for 64 float16 tokens of 128 values. Further datagrams are left out of the estimate.
 _SAMPLES_PER_POLE: Final = 16
-# What each pole of a further radio sector adds to a takeover, which lasts about four fusions.
-_TAKEOVER_NS_PER_POLE: Final = 4 * 80_000
 _NO_FRAME: Final = -1
 _NO_BATCH_NS: Final = -(2**62)
 
@@ -286,7 +284,6 @@ class RadioEstimate:
             UplinkEstimate(sectors[index : index + 1], links)
             for index, links in enumerate(np.split(self.links, pole_ends[:-1]))
         ]
-        self._takeover_ns = _TAKEOVER_NS_PER_POLE * int(pole_ends[-1] - pole_ends[0])
         self._uploads = np.zeros(len(self.links), UPLOAD)
         self._described_plan: Plan | None = None
 
@@ -303,9 +300,9 @@ class RadioEstimate:
     ) -> tuple[int, int]:
         """Return the offsets from capture of the first and the last batch of a frame with plan.
 
-        After latest_offset_ns, the failover of one radio sector could miss the deadline.
+        After latest_offset_ns, a failover could miss the deadline.
         """
-        last_ns = min(max(latest_offset_ns - self._takeover_ns, MIN_LAST_BATCH_NS), LATEST_BATCH_NS)
+        last_ns = min(max(latest_offset_ns, MIN_LAST_BATCH_NS), LATEST_BATCH_NS)
         grants = plan.byte_limits, plan.send_offsets_ns
         return _predict_first_batch_ns(self._tables.sectors, self.links, *grants, last_ns), last_ns
 

@@ -14,12 +14,18 @@ from polefuse.storage.values import (
 class ReplicaQueries(ReplicaRoles):
     """The read-only part of Replica."""
 
-    def compute_latest_close_offset_ns(self, owner_node: int, receivers: tuple[int, ...]) -> int:
-        """Return the last close, from capture, that leaves receivers the time to take over."""
+    def compute_latest_close_offset_ns(
+        self, owner_node: int, max_excess_ns: int, receivers: tuple[int, ...]
+    ) -> int:
+        """Return the last close, from capture, that leaves receivers the time to take over.
+
+        max_excess_ns bounds the measured work, which queues can lengthen without limit.
+        """
         if len(receivers) < 2:
             return NEVER_NS
         standby_node = next(node for node in receivers if node != owner_node)
-        return self._timing.compute_latest_close_offset_ns(owner_node, standby_node)
+        offset_ns = self._timing.compute_latest_close_offset_ns(owner_node, standby_node)
+        return offset_ns - min(self._timing.takeover_excess_ns, max_excess_ns)
 
     @property
     def latest_proposal_offset_ns(self) -> int:
@@ -80,6 +86,11 @@ class ReplicaQueries(ReplicaRoles):
     def owner_node(self) -> int | None:
         """The owner that the newest decision names."""
         return self._ownership.owner_node
+
+    @property
+    def has_slow_member(self) -> bool:
+        """Whether one of avoided_nodes is short of CPU time."""
+        return self._ownership.has_slow_member
 
     @property
     def avoided_nodes(self) -> list[int]:

@@ -44,6 +44,8 @@ from polefuse.storage.values import Epoch, EpochSettings, Owner
 from polefuse.wire.plan import Plan
 
 _CACHED_SETTINGS_COUNT: Final = 4
+# What each pole of a further radio sector adds to a takeover on a slow machine.
+_MAX_TAKEOVER_NS_PER_POLE: Final = 320_000
 
 
 class FrameProposer:
@@ -346,11 +348,13 @@ class FrameProposer:
         is_skipping = self._load.is_shedding
         # In an overload, uploads are missing because their grants were late.
         if grants is not None and not (is_skipping or collection.is_provisional):
+            plans.receivers.decided_frame = self.outcomes.newest_frame
             plans.receivers.observe_frame(collection, grants, self._pipeline_settings)
         frame = collection.frame + PLAN_LEAD_FRAMES
         plans.receivers.observe_members(
             self._replica.is_member_down(frame), self._replica.avoided_nodes
         )
+        plans.receivers.has_slow_member = self._replica.has_slow_member
         load = self._load
         if is_takeover:
             load.record_takeover(now.monotonic_ns)
@@ -408,13 +412,15 @@ class FrameProposer:
         if restored := self._find_later_restore():
             unpacked = unpack_outcome(outcome)
             outcome = pack_outcome(transfer_outcome(unpacked, self._pipeline_settings, restored))
+        joined_count = pipeline.layout.pole_count - pipeline.layout.radio_layouts[0].pole_count
+        excess_ns = joined_count * _MAX_TAKEOVER_NS_PER_POLE
         plan = plans.build_plan(
             frame,
             self.get_settings,
             pipeline,
             next_owner.node,
             mode,
-            partial(self._replica.compute_latest_close_offset_ns, next_owner.node),
+            partial(self._replica.compute_latest_close_offset_ns, next_owner.node, excess_ns),
         )
         pole_faults = pipeline.fusion.calibration.pack_faults()
         declared_poles = self._ingest.declarations.declared_poles

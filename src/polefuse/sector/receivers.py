@@ -11,6 +11,7 @@ import numpy as np
 from polefuse.constants import FRAMES_PER_SECOND, PLAN_LEAD_FRAMES, REPLICA_COUNT
 from polefuse.sector.collection import FrameCollection
 from polefuse.sector.settings import SectorSettings
+from polefuse.storage.limits import MAX_FRAME
 from polefuse.wire.hello import Hello
 from polefuse.wire.plan import Plan
 from polefuse.wire.upload import select_receiver
@@ -58,9 +59,15 @@ class ReceiverMonitor:
     """Tracks, from the frames that this replica proposes, which receivers deliver uploads.
 
     A receiver whose relays are merely late is excluded only while the other two are in use.
+
+    Attributes:
+        decided_frame: The newest that this replica has learned, which the caller sets.
+        has_slow_member: Likewise. That member would be a poorer standby than a late one.
     """
 
     def __init__(self, node: int) -> None:
+        self.decided_frame = MAX_FRAME
+        self.has_slow_member = False
         self._is_member_down = False
         self._avoided_nodes: Sequence[int] = ()
         self._node = node
@@ -162,7 +169,7 @@ class ReceiverMonitor:
 
     def observe_uploads(self, node: int) -> None:
         """Record that node has relayed uploads, on time or not."""
-        if self._excluded_frames and self._excluded_frames.keys() != {node}:
+        if self._excluded_frames and (self.has_slow_member or {*self._excluded_frames} != {node}):
             self._readmit_node(node)
 
     def observe_hellos(self, node: int, frame: int, hellos: Sequence[Hello]) -> None:
@@ -221,7 +228,9 @@ class ReceiverMonitor:
         counts[collection.frame] = loss_count
         is_last_standby = bool(self._excluded_frames.keys() - {node, self._node})
         frame_count = _LAST_STANDBY_FRAME_COUNT if is_last_standby else _FAILURE_FRAME_COUNT
-        is_lasting = is_taken_over or len(counts) >= frame_count
+        # An owner that cannot receive from any peer lacks the relays, but also the decisions.
+        can_receive = node == self._node or min(counts) <= self.decided_frame
+        is_lasting = is_taken_over or (can_receive and len(counts) >= frame_count)
         if is_lasting and sum(counts.values()) >= _FAILURE_LOSS_COUNT:
             if node not in self._excluded_frames:
                 for item in self._uplinks:  # The other nodes' losses may be of late uploads.

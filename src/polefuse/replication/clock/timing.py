@@ -32,6 +32,14 @@ _THIRD_SILENCE_NS: Final = 150 * MILLISECOND_NS
 # Beyond its usual gaps, a peer whose CPU time is being taken can be silent for this long.
 _STALL_NS: Final = 50 * MILLISECOND_NS
 _SAMPLE_COUNT: Final = 16
+# Among queues, a proposal from this offset on has no time to wait for its owner's next turn.
+_LATE_PROPOSAL_NS: Final = 110 * MILLISECOND_NS
+# A standby without a queue starts a takeover by this offset, however slow the owner has been.
+_LATEST_UNQUEUED_TAKEOVER_NS: Final = 150 * MILLISECOND_NS
+# From a close until the end of its takeover, as a multiple of a usual frame's work.
+_TAKEOVER_WORK_FACTOR: Final = 3.5
+# Beyond this work, an idle worker's disks are slow enough to write in parallel.
+_SLOW_WORK_NS: Final = 30 * MILLISECOND_NS
 
 
 class FrameTiming:
@@ -51,7 +59,7 @@ class FrameTiming:
         self.queue_ns = 0  # that the newest heartbeats of all peers spent in queues
         self._circuit_ns = 0  # the one-way delays of all three links
         self._transit_ns = 0  # from a close until the third member votes in a takeover
-        self._low_ns = self._high_ns = self.work_ns = _MIN_WORK_NS
+        self._low_ns = self._high_ns = self.work_ns = self._lasting_work_ns = _MIN_WORK_NS
         self._durations_ns = deque([_MIN_WORK_NS] * _SAMPLE_COUNT, _SAMPLE_COUNT)
         self._works_ns = self._durations_ns.copy()
 
@@ -72,7 +80,12 @@ class FrameTiming:
     @property
     def needs_parallel_writes(self) -> bool:
         """Whether a proposer asks its voters for a Receipt."""
-        return self._load.needs_parallel_writes
+        return self._has_slow_disks or self._load.needs_parallel_writes
+
+    @property
+    def can_replace_slow_owner(self) -> bool:
+        """Whether this replica has the time and the quorum to take over from a running owner."""
+        return self._load.has_time_for_takeover and self._are_peers_sending
 
     @property
     def are_peers_distant(self) -> bool:
@@ -124,7 +137,9 @@ class FrameTiming:
         self.nearest_round_trip_ns = min(links_ns, default=0)
         self.farthest_round_trip_ns = max(links_ns, default=0)
         for peer in peers.values():  # Each link is then listed by both of its ends.
-            links_ns += peer.summary.health.round_trips_ns
+            links_ns += (reported_ns := peer.summary.health.round_trips_ns)
+            # Just after a member has returned, the summaries still lack its links.
+            links_ns += [self.farthest_round_trip_ns] * (len(peers) - len(reported_ns))
         self._circuit_ns = sum(links_ns) // 4
         # A relay, the owner's Accept and a Promise form a circuit, and phase 2 follows.
         self._transit_ns = self._circuit_ns + max(links_ns, default=0) // 2
@@ -132,7 +147,9 @@ class FrameTiming:
     def compute_latest_close_offset_ns(self, owner_node: int, standby_node: int) -> int:
         """Return the last close from which a takeover reaches the subscribers on time."""
         third_ns = self._peer_round_trip_ns  # between the standby and the third member
-        if self._membership.node not in (owner_node, standby_node):  # It hands its frames over.
+        if self._membership.node == standby_node:
+            third_ns = sum(self.round_trips_ns.values()) - self.round_trips_ns.get(owner_node, 0)
+        elif self._membership.node != owner_node:  # It hands its frames over.
             third_ns = self.round_trips_ns.get(standby_node, 0)
         vote_ns = self._count_vote_trips(owner_node, standby_node) * third_ns // 2
         # Without a third member, only the relay and the owner's own commit must fit.
@@ -140,6 +157,11 @@ class FrameTiming:
         commit_ns = (1 + self._count_proof_trips(owner_node)) * trip_ns
         transit_ns = max(self._transit_ns + vote_ns, commit_ns)
         return _LATEST_DECISION_NS - transit_ns - 3 * self._budgeted_work_ns
+
+    @property
+    def takeover_excess_ns(self) -> int:
+        """The measured time that a takeover needs beyond compute_latest_close_offset_ns."""
+        return max(round(_TAKEOVER_WORK_FACTOR * self.work_ns) - 3 * self._budgeted_work_ns, 0)
 
     def compute_takeover_offset_ns(
         self, close_offset_ns: int, owner_node: int, timeout_ns: int
@@ -156,11 +178,16 @@ class FrameTiming:
         hop_count = 3 + self._count_vote_trips(owner_node, self._membership.node)
         latest_ns = _LATEST_DECISION_NS - hop_count * third_ns // 2 - 3 * work_ns
         accept_ns = self._circuit_ns - third_ns + 3 * work_ns // 2
+        if self._has_slow_disks:  # The write of the promise is margin enough.
+            accept_ns -= work_ns // 2
         # The owner postpones a close once the relay has arrived, which takes another trip to tell.
         last_close_ns = self.compute_latest_close_offset_ns(owner_node, self._membership.node)
         notice_ns = min(close_offset_ns + owner_ns + _MIN_WORK_NS, last_close_ns + accept_ns)
-        earliest_ns = max(close_offset_ns + accept_ns, notice_ns)
-        return max(min(close_offset_ns + timeout_ns, latest_ns), earliest_ns + self.queue_ns)
+        earliest_ns = max(close_offset_ns + accept_ns, notice_ns) + self.queue_ns
+        if self.are_members_near and self.can_replace_slow_owner:
+            limit_ns = max(_LATEST_UNQUEUED_TAKEOVER_NS, close_offset_ns + 3 * _MIN_WORK_NS)
+            earliest_ns = min(earliest_ns, limit_ns)
+        return max(min(close_offset_ns + timeout_ns, latest_ns), earliest_ns)
 
     def compute_failure_offset_ns(self, close_offset_ns: int, failure_offset_ns: int) -> int:
         """Return the start of a takeover from an owner that is silent on all sectors."""
@@ -168,6 +195,9 @@ class FrameTiming:
 
     def compute_hedge_delay_ns(self, offset_ns: int) -> int:
         """Return the time from an owner's proposal at offset_ns until it asks the third member."""
+        is_late = offset_ns > _LATE_PROPOSAL_NS and self._load.needs_both_voters
+        if is_late and self._are_peers_sending:
+            return 0  # The two peers then decide the frame, even if this worker stalls.
         delay_ns = 0
         if self.are_members_near:
             # The longer durations include this worker's queue, which the proposal has left.
@@ -188,6 +218,17 @@ class FrameTiming:
         return is_overloaded and age_ns < limit_ns and self._load.should_wait_for(voter, now_ns)
 
     @property
+    def _are_peers_sending(self) -> bool:
+        now_ns, nodes = self._timeline.now.monotonic_ns, self.round_trips_ns
+        return len(nodes) > 1 and all(self._load.is_sending(node, now_ns) for node in nodes)
+
+    @property
+    def _has_slow_disks(self) -> bool:
+        """Whether every frame takes long, although this worker has no queue."""
+        load, is_slow = self._load, self._lasting_work_ns > _SLOW_WORK_NS
+        return is_slow and load.has_idle_core and not load.has_failover_queues
+
+    @property
     def _peer_round_trip_ns(self) -> int:
         """The round trip between the other two members."""
         return max(2 * self._circuit_ns - sum(self.round_trips_ns.values()), 0)
@@ -202,7 +243,7 @@ class FrameTiming:
         """Return the trips from the third member's vote in a takeover to a followed replica.
 
         The standby learns it first, but subscribers do not follow the last member. A silent third
-        member could not vote anyway.
+        member could not vote anyway, unless the standby is silent too: this replica is then deaf.
         """
         membership, oldest_ns = (
             self._membership,
@@ -211,6 +252,10 @@ class FrameTiming:
         members = membership.epochs.get_members(MAX_FRAME)
         if self.are_members_near or standby_node not in members[-1:]:
             return 1
+        if standby_node != membership.node and not membership.has_sent_since(
+            standby_node, oldest_ns
+        ):
+            return 2
         return 1 + any(
             node == membership.node or membership.has_sent_since(node, oldest_ns)
             for node in members[:-1]
@@ -231,4 +276,6 @@ class FrameTiming:
 
     def _add_work(self, work_ns: int) -> None:
         self._works_ns.append(work_ns)
-        self.work_ns = sorted(self._works_ns)[_SAMPLE_COUNT // 2]
+        ordered = sorted(self._works_ns)
+        # The frames of one pause can be half of the samples.
+        self._lasting_work_ns, self.work_ns = ordered[2], ordered[_SAMPLE_COUNT // 2]

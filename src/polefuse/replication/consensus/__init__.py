@@ -9,8 +9,9 @@ its vote to that peer and the value to the third member, which it also asks to v
 decision is overdue.
 
 If a peer is more than 24 ms of round trip away, a proposer asks both peers at once. They exchange
-their votes, so all three learn the value after one round trip and one fsync. A busy proposer
-asks its peer for a receipt, and then writes in parallel with it.
+their votes, so all three learn the value after one round trip and one fsync. A proposer that is
+busy or has slow disks asks its peer for a receipt, and then writes in parallel with it. A busy one
+asks both peers for a proposal after 110 ms, so that they can decide it even if it stalls.
 
 Only a single fault has a deadline, so each frame has one standby that watches it closely: the first
 receiver of its uploads other than the owner. The standby takes that frame over in two steps:
@@ -29,7 +30,7 @@ longer than 15 of the last 16 frames did, by a round trip plus 16 ms.
 Member | Starts a round
 - The standby: When the frame is overdue, or at the last moment from which the measured round trips
   and work end by 230 ms, whichever is earlier. It always leaves a usual frame the time to reach the
-  third member.
+  third member, but waits for a slow owner only until 150 ms if it has time itself.
 - The standby, if it has no uploads: At that last moment.
 - The standby, if the owner has missed one of the previous two frames and is silent: The duration of
   a usual frame before the close. Between 44% utilization and saturation, a frame counts as missed
@@ -93,7 +94,7 @@ status` names the links that exceed the limit. It cannot detect an asymmetric li
 A standby learns a takeover half a round trip before the third member does. If the owner's peers are
 over 24 ms apart, the member of lowest priority is therefore not the standby. The first replica to
 publish is then one of the two that subscribers follow. While the other peer is still recovering
-from a restart, a takeover across a round trip of 60 ms reaches such a subscriber after 260 ms.
+from a restart, frames close earlier instead.
 
 Witnesses
 ---------

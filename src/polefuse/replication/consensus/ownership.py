@@ -116,6 +116,10 @@ class Ownership:
         return self._poor_standbys or [*self.priorities[-1:]]
 
     @property
+    def has_slow_member(self) -> bool:
+        return self._slow_member is not None
+
+    @property
     def _is_streaming(self) -> bool:
         return self._streamed_frame >= self._timeline.get_first_live_frame()
 

@@ -292,6 +292,8 @@ class TakeoverScheduler:
         node, timeline = state.owner.node, self._timeline
         if node == self._membership.slow_node or self._is_retry(frame, state):
             return False
+        if self._timing.can_replace_slow_owner:
+            return False
         now_ns, age_ns = timeline.now.monotonic_ns, timeline.get_age_ns(frame)
         return self._load.should_wait_for_owner(node, now_ns, age_ns)
 
@@ -342,7 +344,9 @@ class TakeoverScheduler:
 
     def _is_too_late(self, frame: int) -> bool:
         """Return whether a round for frame that starts now would miss the deadline."""
-        return self._timeline.get_age_ns(frame) + self._timing.work_ns > DEADLINE_NS
+        # A slow owner's work says nothing about that of a replica that has time.
+        work_ns = 0 if self._timing.can_replace_slow_owner else self._timing.work_ns
+        return self._timeline.get_age_ns(frame) + work_ns > DEADLINE_NS
 
     def _is_retry(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether this replica has already started a round for frame."""

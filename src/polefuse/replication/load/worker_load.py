@@ -45,6 +45,8 @@ _EXPOSED_UTILIZATION: Final = 0.5
 # From this utilization, a write's wait in the queue is worth one more message. This value and
 # _FAILOVER_MARGIN_NS are fitted to the load tests: see journal/two-proofs.md.
 _PARALLEL_WRITE_UTILIZATION: Final = 0.53
+# Below this utilization, a takeover helps a late owner more than it adds to the queue.
+_TAKEOVER_UTILIZATION: Final = 0.78
 _MIN_BACKGROUND_SHARE: Final = 0.05
 _MIN_STOLEN_SHARE: Final = 0.3
 # Of the stolen share to the utilization.
@@ -174,6 +176,22 @@ class WorkerLoad:
         return _FAILOVER_FACTOR * self.utilization > _THRESHOLDS[LoadLevel.BUSY]
 
     @property
+    def has_time_for_takeover(self) -> bool:
+        """Whether this worker has time now, even if it has just been short of it."""
+        return self.utilization < _TAKEOVER_UTILIZATION and self._can_help_peers
+
+    @property
+    def needs_both_voters(self) -> bool:
+        """Whether a late proposal is worth a third vote."""
+        return self.has_failover_queues and self._can_help_peers
+
+    @property
+    def _can_help_peers(self) -> bool:
+        """Whether its own work has not just saturated this worker, as it does in an overload."""
+        cpu_share = self._sample.utilization - max(self._sample.stolen_share, 0)
+        return cpu_share < _THRESHOLDS[LoadLevel.SATURATED] and not self.is_shedding
+
+    @property
     def needs_parallel_writes(self) -> bool:
         """Whether commits are worth one more message. In an overload, it would cost results."""
         has_queue = self.utilization > _PARALLEL_WRITE_UTILIZATION
@@ -263,6 +281,10 @@ class WorkerLoad:
         """Return should_wait_for, for the owner of an overdue frame of age_ns."""
         is_late = age_ns + self.meter.timer_lag_ns > _LATEST_FUSION_NS  # even for an abstain
         return self.should_wait_for(node, now_ns, is_late)
+
+    def is_sending(self, node: int, now_ns: int) -> bool:
+        """Return whether node has been silent for no longer than a stall lasts."""
+        return now_ns < self.find_failure_ns(node) + FRAME_PERIOD_NS
 
     def find_failure_ns(self, node: int) -> int:
         """Return the time from which node has probably failed, unless it sends another message."""
