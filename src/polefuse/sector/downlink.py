@@ -168,8 +168,11 @@ class Downlink:
         """
         requests = self._answered_frames | self._request_frames
         self._answered_frames, self._request_frames = self._request_frames, {}
+        cohorts = {row % GRANT_WINDOW_FRAMES for row in requests}  # see grant_ledger.py
         parts: list[_Part] = []
         for window in windows[:-1]:
+            if window.plan_frame % GRANT_WINDOW_FRAMES not in cohorts:
+                continue
             rows = requests.keys() & window.grants.pole_rows
             if rows and (rows := {row for row in rows if requests[row] < window.frames.start}):
                 parts.append((window.frames, window.grants, rows, collection))

@@ -59,6 +59,7 @@ class Evidence(NamedTuple):
     ages_ms: NDArray[np.int64]  # of the newest fused view of its own poles
     is_missing: NDArray[np.bool_]  # it must abstain
     reasons: Reasons  # [pole], from its own newest report
+    has_unweighted_pole: bool  # fusion gives some pole the weight 0
 
 
 @nonallocating_kernel
@@ -103,10 +104,14 @@ def _collect_evidence(
     lacks. Bit n of lost_frame_mask is set if another proposal was decided n frames ago.
     """
     frame, decided_frame, foreign_frame = frames
+    has_unweighted_pole = False
+    for weight in pole_weights:
+        has_unweighted_pole |= weight == 0
     evidence = Evidence(
         np.full(intersection_count, _MAX_AGE_MS),
         np.ones(intersection_count, np.bool_),
         np.full(len(reports), NOT_IMPAIRED, np.uint8),
+        has_unweighted_pole,
     )
     for pole, row in enumerate(intersection_rows):
         report, weight = reports[pole], pole_weights[pole] * (not is_duplicate[pole])

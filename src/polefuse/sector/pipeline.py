@@ -73,8 +73,9 @@ def _gather_tokens(
     ids, indices = np.empty(count, np.int64), np.empty(count, np.uint8)
     listed_rates = np.empty(count, np.uint16)
     for position, row in enumerate(batch_rows):
-        ids[position], indices[position] = pole_ids[pole_rows[row]], token_indices[row]
-        listed_rates[position] = rates[row]
+        token = np.uint64(row)
+        ids[position] = pole_ids[np.uint64(pole_rows[token])]
+        indices[position], listed_rates[position] = token_indices[token], rates[token]
     return ids, indices, listed_rates
 
 
@@ -216,14 +217,13 @@ class SectorPipeline:
         if True in has_omission.tobytes():  # With cold caches, NumPy's any takes 40 us.
             reasons[has_omission & (reasons == NOT_IMPAIRED)] = ImpairmentReason.TRUNCATED
             fused.is_incomplete[self.layout.pole_intersection_rows[has_omission]] = True
-        if is_first or 0.0 in self.fusion.pole_weights.tolist():  # The first call loads a kernel.
+        if is_first or evidence.has_unweighted_pole:  # The first call loads a kernel.
             proposals, log_odds = (
                 self.fusion.calibration.list_proposals(),
                 self._bundle.object_log_odds,
             )
             self.coverage_maps.withdraw_claims(batch, log_odds, proposals, fused.objects)
-        evidence = Evidence(evidence.ages_ms, evidence.is_missing, reasons)
-        outcome = self._build_outcome(frame, uploads, fused, evidence, reason)
+        outcome = self._build_outcome(frame, uploads, fused, evidence, reasons, reason)
         slot_object_ids = self.fusion.table.slots["object_id"]
         self.coverage_maps.observe_frame(batch, coverage, fused, slot_object_ids, reasons)
         self._is_idle = self._check_idle(frame, reasons)
@@ -373,13 +373,14 @@ class SectorPipeline:
         uploads: UploadBatch,
         fused: FusedFrame,
         evidence: Evidence,
+        reasons: Reasons,
         reason: AbstainReason,
     ) -> SectorOutcome:
         layout, is_incomplete = self.layout, fused.is_incomplete
         self.coverage_maps.fields.set_pose_errors(self.fusion.calibration.get_pose_errors())
         self.coverage_maps.fields.set_range_limits(self._range_coverage.limits_m)
         impairments, unobserved = self.coverage_maps.build_tables(
-            frame, evidence.reasons, self.is_departed, is_incomplete
+            frame, reasons, self.is_departed, is_incomplete
         )
         return SectorOutcome(
             model_hash=self._bundle.hash,
