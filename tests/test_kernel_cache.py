@@ -1,6 +1,10 @@
 import errno
+import gc
+import sys
 from pathlib import Path
+from typing import NamedTuple
 
+import numpy as np
 import pytest
 
 from polefuse import jit
@@ -51,3 +55,28 @@ def test_full_disk_leaves_no_partial_entry(cache_directory, monkeypatch):
     monkeypatch.setattr(Path, "write_bytes", fail_write)
     assert count_cache_hits() == 0
     assert [path for path in cache_directory.rglob("*") if path.is_file()] == []
+
+
+class Pair(NamedTuple):
+    first: object
+    second: object
+
+
+def build_pair(count):
+    if count < 0:
+        raise ValueError("count is negative")
+    return Pair(np.zeros(count), count)
+
+
+def test_calls_keep_the_reference_counts_of_the_classes_of_their_results():
+    for _ in range(2):  # compiled, and then loaded from the cache
+        compiled = jit.kernel(build_pair)
+        assert type(compiled(1)) is Pair
+        gc.collect()
+        reference_count = sys.getrefcount(Pair)
+        for _ in range(100):
+            assert type(compiled(2).first) is np.ndarray
+            with pytest.raises(ValueError, match="count is negative"):
+                compiled(-1)
+        final_count = sys.getrefcount(Pair)
+        assert final_count == reference_count

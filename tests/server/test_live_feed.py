@@ -270,3 +270,17 @@ def test_stream_holds_exactly_its_intersections_in_its_order(ids, is_chunked):
             content, remainder = content + remainder[:size], remainder[size + 2 :]
     records = split_outcome(outcome, 7).extract_contents()
     assert content == b"".join(records.get(key, b"") for key in ids or records)
+
+
+@pytest.mark.parametrize("ids", [None, [5], [5, 6], [4, 6]])
+def test_stream_follows_its_intersections_when_their_indices_change(ids):
+    feed, expected = LiveFeed(), b""
+    transport = subscribe(feed, ids, is_chunked=True, is_binary=True)
+    layouts = [[4, 5, 6], [4, 5, 6], [5, 6, 7], [3, 4, 5, 6], [6, 5, 4], [4, 5], [7], [4, 5, 6]]
+    for frame, layout in enumerate(layouts):
+        outcome = pack_abstain("0" * 32, 0, np.array(layout), AbstainReason(1))
+        feed.publish_outcome(frame, outcome)
+        buffer, ranges = split_outcome(outcome, frame)
+        chunks = {key: buffer[start:end] for key, start, end in ranges.tolist()}
+        expected += b"".join(chunks[key] for key in ids or layout if key in chunks)
+    assert transport.content == expected

@@ -85,13 +85,14 @@ def split_raw_tokens(
     sorted_rows = np.empty(count, np.int64)
     sorted_offsets = np.empty(count, np.int64)
     indices = np.empty(count, np.int64)
-    split, raw_count = 0, 0
+    split, raw_count, rate_index = 0, 0, -1
     for token in range(count):
         if offsets[token] < 0 or offsets[token] > payload_length - rates[token]:
             raise ValueError("a token's offset and rate exceed the bounds of payload")
-        rate_index = -1
-        for index in range(len(quantized_rates)):
-            rate_index = index if quantized_rates[index] == rates[token] else rate_index
+        if token == 0 or rates[token] != rates[token - 1]:
+            rate_index = -1
+            for index in range(len(quantized_rates)):
+                rate_index = index if quantized_rates[index] == rates[token] else rate_index
         if rate_index >= 0:
             target = split
             split += 1

@@ -57,12 +57,16 @@ def read_index_code(code: NDArray[np.uint8], indices: NDArray[np.int64]) -> int:
         rank = rank << 8 | code[position]
     if not 0 <= rank < _BINOMIALS[count, TOKENS_PER_POLE]:
         return INVALID_CODE
-    size = count
-    for index in range(TOKENS_PER_POLE - 1, -1, -1):  # a branch per index would be mispredicted
+    # A branch per index would be mispredicted. Both binomials that the next index may need are
+    # loaded before this one is decided, so that the loads do not wait for one another.
+    size, binomial = np.uint64(count), _BINOMIALS[count, TOKENS_PER_POLE - 1]
+    for index in range(TOKENS_PER_POLE - 1, -1, -1):
         if size == 0:
             break
-        binomial = _BINOMIALS[size, index]
-        is_member = np.int64(binomial <= rank)
-        indices[size - 1] = index
-        rank, size = rank - (binomial & -is_member), size - is_member
+        lower_size, lower_index = size - np.uint64(1), np.uint64(max(index - 1, 0))
+        kept, lowered = _BINOMIALS[size, lower_index], _BINOMIALS[lower_size, lower_index]
+        indices[lower_size], skip_mask = index, rank - binomial >> 63
+        rank -= binomial & ~skip_mask
+        size = lower_size - np.uint64(skip_mask)
+        binomial = lowered ^ (kept ^ lowered) & skip_mask
     return int(count)

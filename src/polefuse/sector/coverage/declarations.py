@@ -82,6 +82,7 @@ class DeclarationTable:
         self._declarations: dict[int, Declaration] = {}  # of _transfers, once they are needed
         self._sensor_sets: dict[int, SensorSet] = {}
         self._cache_key: tuple[int, int] | None = None  # of _sensor_sets
+        self._boots: list[tuple[int, int, int]] | None = None  # likewise; None during a timeout
 
     def add_fragment(self, boot_id: int, fragment: Fragment) -> bool:
         """Apply an authentic fragment. Return False if a newer revision has superseded it."""
@@ -131,8 +132,12 @@ class DeclarationTable:
     def get_sensor_sets(self, sessions: SessionTable, frame: int) -> dict[int, SensorSet]:
         """Return those of the poles with a known boot, by ID. They may be up to 1 s old."""
         cache_key = sessions.newest_boot_frame, frame // FRAMES_PER_SECOND
-        if cache_key != self._cache_key:
-            self._cache_key = cache_key
+        if cache_key == self._cache_key:
+            return self._sensor_sets
+        boots = [(pole, item.boot_id, item.boot_frame) for pole, item in sessions.by_pole.items()]
+        is_changed = self._cache_key is None or boots != self._boots
+        self._cache_key, self._boots = cache_key, boots
+        if is_changed:
             self._sensor_sets = {
                 pole: self._build_sensor_set(pole, session, frame)
                 for pole, session in sessions.by_pole.items()
@@ -157,9 +162,11 @@ class DeclarationTable:
             revision, declaration = transfer.revision, self._declarations[pole]
         elif transfer and frame - session.boot_frame < _DECLARATION_TIMEOUT_FRAMES:
             declaration = Declaration((), self._declarations[pole].is_complete)
+            self._boots = None
         elif transfer is None and pole in self._declared_ids:
             expiry_frame = self._expiry_frames.setdefault(pole, frame + _DECLARATION_TIMEOUT_FRAMES)
             declaration = Declaration((), is_complete=frame < expiry_frame)
+            self._boots = None
         return SensorSet(run_id * REVISION_COUNT + revision, declaration)
 
 
