@@ -9,10 +9,11 @@ from hypothesis import strategies as st
 from polefuse.constants import CLASS_NAMES
 from polefuse.results.coverage import PEDESTRIAN_BIT, VEHICLE_BIT, WHOLE_AREA_M, ImpairmentReason
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
-from polefuse.results.rendering import render_result, render_results
+from polefuse.results.rendering import render_lines, render_result, render_results
 from polefuse.results.row_records import parse_record
 from polefuse.results.row_stream import render_record, split_outcome
 from polefuse.results.schema import UnobservedArea, parse_result
+from polefuse.results.selection import select_intersections
 from polefuse.results.tables import NO_DUPLICATE, AbstainReason
 from tests.support.outcomes import build_outcome
 
@@ -160,3 +161,21 @@ def test_released_outcome_renders_the_same_bytes(version):
 def test_unknown_format_version_is_refused():
     with pytest.raises(ValueError, match="format version 9"):
         unpack_outcome(b"\x09" + pack_outcome(build_outcome())[1:])
+
+
+@settings(derandomize=True, max_examples=40, deadline=None)
+@given(outcomes, st.data())
+def test_selection_renders_the_same_lines_packed_and_directly(outcome, data):
+    packed = pack_outcome(outcome)
+    results = render_results(packed, FRAME)
+    ids = data.draw(st.lists(st.sampled_from([*results, 2**31]), unique=True))
+    expected = b"".join(line + b"\n" for key, line in results.items() if key in ids)
+    assert render_lines(packed, FRAME, ids) == expected
+    assert render_lines(select_intersections(packed, ids), FRAME, None) == expected
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_selection_of_a_released_outcome_renders_the_same_bytes(version):
+    packed = bytes.fromhex(read_fixture(version)["packed"])
+    expected = dict([*render_results(packed, FRAME).items()][1:])
+    assert render_results(select_intersections(packed, expected), FRAME) == expected

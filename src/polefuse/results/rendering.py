@@ -7,7 +7,7 @@ Each _write kernel appends to buffer[:end] and returns the new end. Indices and 
 unsigned, which spares Numba's corrections for negative indices and floor division.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any, Final
 
 import numpy as np
@@ -16,6 +16,7 @@ from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.chunks import (
     CHUNK_HEADER_BYTES,
+    CHUNK_TRAILER_BYTES,
     Chunks,
     Ranges,
     Text,
@@ -125,9 +126,10 @@ _TENTHS, _HUNDREDTHS, _THOUSANDTHS, _TEN_THOUSANDTHS = np.arange(1, 5)
 _MAX_ROW_BYTES: Final = 320
 _MAX_TOKEN_BYTES: Final = 12
 _MAX_COVERAGE_ROW_BYTES: Final = 72
-_ALL_INTERSECTIONS: Final = -1
-# The buffer, the text before and after each result, frame, capture_time_ms and intersection ID.
-_Request = tuple[Text, bytes, bytes, int, int, int]
+_ALL_IDS: Final = 0, 2**32 - 1
+# The buffer, the text before and after each result, frame, capture_time_ms, and the lowest and the
+# highest intersection ID.
+_Request = tuple[Text, bytes, bytes, int, int, tuple[int, int]]
 
 
 @internal_kernel
@@ -304,7 +306,7 @@ def _write_arrays(
 def _render_rows(tables: Tables, request: _Request) -> Ranges:
     """Write one chunk per selected result of OutcomeRows.tables; return the ranges of Chunks."""
     results, objects, hazards, poles, tokens, impairments, rectangles = tables
-    buffer, prefix_bytes, suffix_bytes, frame, capture_time_ms, intersection = request
+    buffer, prefix_bytes, suffix_bytes, frame, capture_time_ms, id_bounds = request
     ranges = np.empty((len(results), 3), np.int64)
     prefix, suffix = np.frombuffer(prefix_bytes, np.uint8), np.frombuffer(suffix_bytes, np.uint8)
     end = count = 0
@@ -318,7 +320,7 @@ def _render_rows(tables: Tables, request: _Request) -> Ranges:
             impairments[impairment_count:],
         )
         own_rectangles, rectangles = rectangles[:rectangle_count], rectangles[rectangle_count:]
-        if intersection == _ALL_INTERSECTIONS or intersection == result["intersection"]:
+        if id_bounds[0] <= result["intersection"] <= id_bounds[1]:
             start = end
             end = write_text(buffer, start + CHUNK_HEADER_BYTES, prefix)
             end = _write_summary(buffer, end, result, frame, capture_time_ms)
@@ -343,7 +345,11 @@ def _render_outcome(
 
 
 def _build_request(
-    model_hash: bytes, phase_ns: int, row_counts: Sequence[int], frame: int, intersection: int
+    model_hash: bytes,
+    phase_ns: int,
+    row_counts: Sequence[int],
+    frame: int,
+    id_bounds: tuple[int, int],
 ) -> _Request:
     """row_counts is in the stored order or that of ROW_DTYPES."""
     result_count, *other_counts, token_count, impairment_count, rectangle_count = row_counts
@@ -356,13 +362,13 @@ def _build_request(
     suffix = b'],"model_hash":"%b"}%b' % (model_hash, _EVENT_END)
     capture_time_ms = (frame * FRAME_PERIOD_NS + phase_ns) // MILLISECOND_NS
     buffer = np.empty(max_bytes, np.uint8)
-    return buffer, _EVENT_START % frame, suffix, frame, capture_time_ms, intersection
+    return buffer, _EVENT_START % frame, suffix, frame, capture_time_ms, id_bounds
 
 
-def render_events(packed: bytes, frame: int, intersection: int = _ALL_INTERSECTIONS) -> Chunks:
-    """Return the Server-Sent Event of each result of a stored outcome, or of intersection's."""
+def render_events(packed: bytes, frame: int, id_bounds: tuple[int, int] = _ALL_IDS) -> Chunks:
+    """Return the Server-Sent Event of each result of a stored outcome within id_bounds."""
     model_hash, phase_ns, word_count, row_counts = parse_header(packed)
-    request = _build_request(model_hash, phase_ns, row_counts, frame, intersection)
+    request = _build_request(model_hash, phase_ns, row_counts, frame, id_bounds)
     return Chunks(request[0].data, _render_outcome(packed, word_count, row_counts, request))
 
 
@@ -378,7 +384,7 @@ def _extract_results(events: Chunks, frame: int) -> dict[int, bytes]:
 def render_decoded(rows: OutcomeRows, frame: int) -> dict[int, bytes]:
     """Like render_results, for an outcome that is not packed."""
     model_hash, row_counts = rows.model_hash.encode(), list(map(len, rows.tables))
-    request = _build_request(model_hash, rows.phase_ns, row_counts, frame, _ALL_INTERSECTIONS)
+    request = _build_request(model_hash, rows.phase_ns, row_counts, frame, _ALL_IDS)
     return _extract_results(Chunks(request[0].data, _render_rows(rows.tables, request)), frame)
 
 
@@ -389,4 +395,17 @@ def render_results(packed: bytes, frame: int) -> dict[int, bytes]:
 
 def render_result(packed: bytes, frame: int, intersection: int) -> bytes | None:
     """Return one intersection's line of JSON, or None if the outcome does not cover it."""
-    return _extract_results(render_events(packed, frame, intersection), frame).get(intersection)
+    events = render_events(packed, frame, (intersection, intersection))
+    return _extract_results(events, frame).get(intersection)
+
+
+def render_lines(packed: bytes, frame: int, intersection_ids: Collection[int] | None) -> bytes:
+    """Return the JSON Lines of the results of intersection_ids, or of all if that is None."""
+    ids = None if intersection_ids is None else set(intersection_ids)
+    buffer, ranges = render_events(packed, frame, (min(ids), max(ids)) if ids else _ALL_IDS)
+    # Each line keeps the first of the two line feeds of _EVENT_END.
+    head, tail = CHUNK_HEADER_BYTES + len(_EVENT_START % frame), CHUNK_TRAILER_BYTES + 1
+    rows = ranges.tolist()
+    return b"".join(
+        [buffer[start + head : end - tail] for key, start, end in rows if ids is None or key in ids]
+    )

@@ -17,6 +17,7 @@ from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_results
 from polefuse.results.row_stream import split_outcome
+from polefuse.results.selection import select_intersections
 from polefuse.results.tables import AbstainReason, ObjectTable
 from polefuse.sector.bundles import SectorBundles
 from polefuse.sector.collection import FrameCollection
@@ -95,7 +96,7 @@ def compile_results() -> None:
     abstain = pack_abstain(model_hash, 0, np.arange(1), AbstainReason.OUTAGE)
     outcome = pack_outcome(unpack_outcome(abstain))
     render_results(outcome, 0)
-    split_outcome(outcome, 0)
+    split_outcome(select_intersections(outcome, [0]), 0)
 
 
 def _build_layout() -> SectorLayout:
@@ -148,7 +149,7 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
         list_sender_rows(b"", layout.pole_count)
         outcomes.list_intersections()
         render_results(outcome, frame)
-        split_outcome(outcome, frame)
+        split_outcome(select_intersections(outcome, [0]), frame)
     find_faced_cells(Declaration((FieldOfView(((0, 0), (1, 0), (0, 1))),)), 0, 0, 0)
     pipeline.coverage_maps.merge_snapshot(pipeline.coverage_maps.take_snapshot(0), is_newer=True)
 

@@ -16,7 +16,7 @@ from polefuse.config.topology import SectorRoute, SiteTime
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, REPLICA_COUNT
 from polefuse.replication.interface import Permit, ReadAnswer, ReadStatus
 from polefuse.replication.limits import LIVE_FRAMES
-from polefuse.results.rendering import render_result, render_results
+from polefuse.results.rendering import render_lines, render_result
 from polefuse.results.row_records import BASIC_ROW_STREAM_TYPE, OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
 from polefuse.results.row_stream import format_outcome_record
 from polefuse.results.selection import select_intersections
@@ -92,11 +92,10 @@ def _select_binary_type(request: web.Request, offered: list[str]) -> str | None:
 
 def _format_frame(frame: int, outcome: bytes, ids: list[int] | None, is_binary: bool) -> bytes:
     """Return the part of a sector's history for frame, with only the intersections ids if set."""
-    if ids is not None:
-        outcome = select_intersections(outcome, ids)
-    if is_binary:
-        return format_outcome_record(frame, outcome)
-    return b"\n".join([*render_results(outcome, frame).values(), b""])
+    if not is_binary:
+        return render_lines(outcome, frame, ids)
+    packed = outcome if ids is None else select_intersections(outcome, ids)
+    return format_outcome_record(frame, packed)
 
 
 def _read_current_state(driver: SectorDriver) -> tuple[int, int]:
