@@ -8,20 +8,36 @@ from collections.abc import Sequence
 import psutil
 
 from polefuse.config.site import Node
+from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
 
 
-def select_cores(node: Node, requested: Sequence[int]) -> tuple[int, ...]:
+def select_cores(
+    node: Node, site_nodes: Sequence[Node], requested: Sequence[int]
+) -> tuple[int, ...]:
     """Return the core of each of node's workers, or none if they should not be pinned.
 
     Without a request, only a node that appears to have its machine to itself is pinned.
     """
     available = sorted(os.sched_getaffinity(0)) if sys.platform == "linux" else []
     if not requested:
-        return tuple(available) if len(available) == node.workers and not node.is_loopback else ()
+        if len(available) != node.workers or node.is_loopback:
+            return ()
+        first_index = _choose_first_core_index(node, site_nodes)
+        return (*available[first_index:], *available[:first_index])
     if len(requested) != node.workers or not set(requested) <= set(available):
         raise InputError(f"cores = {list(requested)}: expected {node.workers} of {available}")
     return tuple(requested)
+
+
+def _choose_first_core_index(node: Node, site_nodes: Sequence[Node]) -> int:
+    """Return the index of the core of worker 0, which differs between failure domains.
+
+    A shard's replicas mostly have one worker index, and equal servers handle their network on
+    equal cores. On one core, all three would be slow at once: see journal/network-core.md.
+    """
+    domains = [*dict.fromkeys(item.failure_domain for item in (*site_nodes, node))]
+    return domains.index(node.failure_domain) * node.workers // REPLICA_COUNT % node.workers
 
 
 def pin_process(core: int) -> None:

@@ -346,7 +346,7 @@ def run_node(
     context = NodeContext(
         node=local_node,
         listen_host=get_listen_host(local_node, listen_host),
-        cores=select_cores(local_node, cores),
+        cores=select_cores(local_node, configuration.site.nodes, cores),
         data_directory=locked_directory,
         installed_credentials=installed_credentials,
         bundles=bundles,
