@@ -259,3 +259,6 @@ the generator [counted the writing of its records as lag](bug-record-writing-cou
 
 Question: in that run, the worker on the core that handles the network shed most. Loopback has no such core, so only separate machines can say whether other cores per server, or no pinning, remove that.
 Two groups of three servers with a sixth of the site each have the same load per core.
+
+Question: those small sites had less work on the network's cores, and too much steal to tell. Does another core per zone help at full size? And what do the archive, a city's map, the adapters
+and site changes take there, and cost the frames? Each depends on all 270 shards and 18 servers being under load.
