@@ -1,5 +1,7 @@
 """Reads a sector's stored outcomes, from whichever replica has them."""
 
+import math
+import time
 from collections.abc import AsyncGenerator, Sequence
 from typing import Final
 
@@ -19,6 +21,11 @@ from polefuse.results.row_stream import iterate_outcomes
 HistoryEvent = tuple[int, bytes] | HistoryGap
 _HEADERS: Final = {"Accept": OUTCOME_STREAM_TYPE}
 _GAP_WITNESS_COUNT: Final = 2
+# A replica's rate, in frames per second of waiting for it, is measured over this much waiting.
+_RATE_INTERVAL_S: Final = 1.0
+# Below this rate, a replica is left for one that is untried, or was this many times faster.
+_SLOW_RATE: Final = 200.0
+_MIN_RATE_RATIO: Final = 2.0
 
 
 async def fetch_site_time_s(
@@ -32,7 +39,8 @@ async def fetch_site_time_s(
 class HistoryReader:
     """urls are the sector's replicas by priority.
 
-    The last is asked first, since it is the least busy, and from then on the one that has answered.
+    The last is asked first, since it is the least busy, and from then on the one that has answered,
+    unless it is slow: a saturated server gives reads about 1% of its time.
     With is_whole_shard, the outcomes include the other sectors of the shard, so that the replica
     need not encode them again.
     """
@@ -43,6 +51,22 @@ class HistoryReader:
         self._connection, self._sector, self._urls = connection, sector, list(reversed(urls))
         self._query_suffix = "&whole_shard=true" * is_whole_shard
         self._failed_urls: set[str] = set()  # whose last request has failed
+        self._rates = dict.fromkeys(self._urls, math.inf)
+        # By URL, the frames since its latest rate and the wait for them.
+        self._measurements: dict[str, tuple[int, float]] = {}
+
+    def _choose_next_url(self, url: str, wait_s: float) -> str:
+        """Record that a frame from url took wait_s, and return the URL for the next frame."""
+        frame_count, total_s = self._measurements.pop(url, (0, 0.0))
+        frame_count, total_s = frame_count + 1, total_s + wait_s
+        if total_s < _RATE_INTERVAL_S:
+            self._measurements[url] = frame_count, total_s
+            return url
+        rate = self._rates[url] = frame_count / total_s
+        working_urls = (item for item in self._urls if item not in self._failed_urls)
+        fastest_url = max(working_urls, key=self._rates.__getitem__)
+        is_better = rate < _SLOW_RATE and self._rates[fastest_url] > _MIN_RATE_RATIO * rate
+        return fastest_url if is_better else url
 
     async def iterate_events(
         self, first_frame: int, stop_frame: int
@@ -63,6 +87,7 @@ class HistoryReader:
                     continue
                 self._failed_urls.discard(url)
                 query = f"first_frame={frame}&last_frame={stop_frame - 1}{self._query_suffix}"
+                next_url, wait_start_s = url, time.monotonic()
                 try:
                     async with self._connection.open_stream(
                         f"{url}/v1/sectors/{sector}/history?{query}", _HEADERS
@@ -70,8 +95,11 @@ class HistoryReader:
                         async for outcome in iterate_outcomes(content.iter_any()):
                             if outcome[0] != frame:
                                 raise ServiceUnavailableError(f"{url} sent frame {outcome[0]}")
+                            next_url = self._choose_next_url(url, time.monotonic() - wait_start_s)
                             yield outcome
-                            frame += 1
+                            frame, wait_start_s = frame + 1, time.monotonic()
+                            if next_url != url:
+                                break
                     errors.append(ServiceUnavailableError(f"{url} ended its response"))
                 except RequestError as error:
                     errors.append(error)
@@ -84,7 +112,7 @@ class HistoryReader:
                     break
             self._urls.sort(key=self._failed_urls.__contains__)
             if frame > start_frame:
-                self._urls.sort(key=url.__ne__)
+                self._urls.sort(key=next_url.__ne__)
             elif len(gaps) >= _GAP_WITNESS_COUNT:
                 gap = min(gaps, key=lambda item: item.stop_frame)
                 yield gap
