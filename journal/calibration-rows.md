@@ -15,3 +15,8 @@ Most had been fixed since they were listed. The scenes are seeds 100 to 111, whi
 | K28 | A common heading error | `common_heading_error` still fails. | Open. The poles are doubtful meanwhile. No new attempt. |
 | K29 | A lone pole turns by 5° | 12 of 12 corrected to within 0.2° | Not reproduced. |
 | | Two of four poles become 0.3 s late | Both are excluded, and never a healthy one, in 12 of 12. | Not reproduced; the budget of 0.25 Mbit/s was not run. |
+
+## Why other traffic is not found
+
+The other intersection of `other_traffic` has the same signal timing, so its queues match, and so do their departures. On seeds 100 to 107, five poles were verified within 10 s, and only one was excluded at 60 s.
+In the other three, the agreement of moving road users reached its minimum, but the evidence of misses stayed at 2 or less, against a threshold of 7. The likely cause is that matches of standing vehicles erase it. No fix was tried.

@@ -17,6 +17,20 @@ The two slots are a precaution, not a measured gain: two points of one long vehi
 
 **Open.** In the 18th scene, least squares divides 5° into 1.7° for the pole and leaves 6% false objects. A proposal comes and goes.
 
+### Small turns
+
+Fusion joins the copies of a moving vehicle that are 2 m apart, so those pairs abstained, while the same vehicles were doubled once they stood. A joined pair now votes for a turn if it is over 1.3 m apart across the direction of travel, which two points of one body are not.
+
+| Three poles; one half of a view turns at 25 s | False objects from 70 to 90 s: mean, worst, and scenes over 1% |
+|---|---|
+| Tuning: −5°, 4° and −3°, seeds 1 to 6 | 2.4%, 13%, 5 of 18 → 0.9%, 11%, 2 of 18 |
+| New: ±4° and ±5°, seeds 30 to 35 | 1.6%, 10%, 11 of 24 → 0.2%, 1.6%, 2 of 24 |
+
+Six healthy scenes have no false or missed object either way. `with_one_sensor` still fails. In its scene, the turn is first corrected as a knock of the whole pole, and later becomes a proposal that comes and goes.
+
+**A pole without partners** has nobody to vote. In layout 5047, its camera's turn of 9.6° was corrected as a knock, and a tenth of the road users, all its radar's, were misplaced in complete results. That is open, as `half_of_a_lone_pole`, and no fix was tried.
+The review's paths could show it, with one sum per wedge of bearings.
+
 ## A late sensor
 
 The same sums have 16 more bins, for lags of up to 0.75 s. Longer ones would resemble a following vehicle. In these 12 scenes, one sensor becomes 0.3 or 0.6 s late at 25 s.

@@ -35,3 +35,13 @@ class OtherTrafficSite(DetectionSite):
 def test_pole_that_reports_other_traffic_from_the_start_is_excluded():
     for seed in range(100, 103):
         assert any(not health.weights[1] for health in watch_site(OtherTrafficSite(seed), 60))
+
+
+@mark_known_issue("a pole has one pose, and no partner shows that its sensors disagree")
+def test_turned_half_of_a_lone_pole_is_flagged_or_corrected():
+    site = TwoSensorSite(1, HALVES, 1)
+    site.run_until(site.convert_time(25))
+    site.turns_deg["left"] = 10
+    site.run_until(site.convert_time(50))
+    counts = site.count_errors(70)
+    assert counts["flagged"] > 190 or counts["missed"] < 0.01 * counts["road_user"]

@@ -26,6 +26,16 @@ def test_pole_with_a_turned_sensor_is_excluded_until_its_repair(names, turn_deg,
     assert_no_faults(site, 140)
 
 
+def test_sensor_that_turns_too_little_to_split_moving_vehicles_is_found():
+    site = TwoSensorSite(6, HALVES, 3)
+    site.run_until(site.convert_time(25))
+    site.turns_deg["left"] = 4
+    site.run_until(site.convert_time(70))
+    counts = site.count_errors(90)
+    assert counts["false"] + counts["missed"] < 0.005 * counts["road_user"]
+    assert site.get_fusion().pole_health.weights.tolist() == [0, 1, 1]
+
+
 @pytest.mark.parametrize(("seed", "names"), [(102, HALVES), (111, CAMERA_AND_RADAR)])
 def test_pole_with_a_late_sensor_is_excluded(seed, names):
     site = TwoSensorSite(seed, names, 2)

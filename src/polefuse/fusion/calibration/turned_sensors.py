@@ -50,6 +50,7 @@ _SPEED_TOLERANCE_M_S: Final = 0.5
 _SPEED_TOLERANCE_SHARE: Final = 0.2
 # A pair that fusion has joined abstains, since two points of one body have a steady offset too.
 _ABSTENTION, _VOTE = 1, 2
+_MAX_BODY_OFFSET_M: Final = 1.3  # of those points, across the direction of travel
 # A vote gains 1 per independent sighting, of which a vehicle yields up to ten.
 _MATCH_COST: Final = 0.5  # another sensor of the pole may see the same road users
 _MISS_COST: Final = 0.05
@@ -97,15 +98,16 @@ def _compare_rows(
     slot_index = get_sighting(scene, group, state.sightings, witness).slot_index
     is_joined = get_sighting(scene, group, state.sightings, row).slot_index == slot_index
     vote = _ABSTENTION if is_joined else _VOTE
+    speed_m_s = measure_length(velocity_m_s)
+    lag_m = (expected_m - offset_m) * velocity_m_s.conjugate() * (1 / speed_m_s)
     has_vote = False
     range_m = max(measure_length(expected_m), 1.0)
     if abs(measure_length(offset_m) - range_m) < _TOLERANCE_M:
         turn_rad = cmath.phase(offset_m * expected_m.conjugate())
         has_vote = _has_velocity(state, group, row, velocity_m_s * cmath.rect(1.0, turn_rad))
         if has_vote:
-            _add_votes(scene, 0, vote, turn_rad / _BIN_RAD, _BIN_RAD * range_m)
-    speed_m_s = measure_length(velocity_m_s)
-    lag_m = (expected_m - offset_m) * velocity_m_s.conjugate() * (1 / speed_m_s)
+            turn_vote = _VOTE if abs(lag_m.imag) > _MAX_BODY_OFFSET_M else vote
+            _add_votes(scene, 0, turn_vote, turn_rad / _BIN_RAD, _BIN_RAD * range_m)
     step_m = _LAG_BIN_S * speed_m_s
     is_behind = _TOLERANCE_M < lag_m.real < _MAX_LAG_S * speed_m_s
     is_behind &= abs(lag_m.imag) < _TOLERANCE_M
