@@ -40,12 +40,10 @@ _SAMPLE_PERIOD_FRAMES: Final = 7
 
 
 @internal_kernel
-def _is_foreign_token(centres_xy_m: NDArray[np.float32], pole: Record, token: Record) -> bool:
-    """Return whether another centre is nearer than the pole's, and within PRIORITY_RADIUS_M."""
-    row = pole.intersection_row
-    own_m2 = (token.x_m - centres_xy_m[0, row]) ** 2 + (token.y_m - centres_xy_m[1, row]) ** 2
-    if own_m2 <= pole.own_radius_m**2:
-        return False
+def _is_foreign_token(
+    centres_xy_m: NDArray[np.float32], row: int, own_m2: float, token: Record
+) -> bool:
+    """Return whether another centre is nearer than that of row, and within PRIORITY_RADIUS_M."""
     limit_m2, is_foreign = min(own_m2, PRIORITY_RADIUS_M**2), False
     for other in range(centres_xy_m.shape[1]):
         x_m, y_m = token.x_m - centres_xy_m[0, other], token.y_m - centres_xy_m[1, other]
@@ -100,15 +98,19 @@ def _find_offset_bin(token: Record) -> int:
 def prepare_first_offer(workspace: Workspace, token: Record) -> bool:
     """Return whether token gets a first offer, and if so, set is_suspect and widen it."""
     pole = workspace.poles[np.uint64(token.pole_row)]
-    if not _is_foreign_token(workspace.grid.centres_xy_m, pole, token):
+    centres_xy_m, row = workspace.grid.centres_xy_m, pole.intersection_row
+    own_m2 = (token.x_m - centres_xy_m[0, row]) ** 2 + (token.y_m - centres_xy_m[1, row]) ** 2
+    if own_m2 <= pole.own_radius_m**2:
         return False
     sums = pole.offset_sums[_find_offset_bin(token)]
     # The mean offset has a standard error of about 1 / sqrt(weight).
     limit = _MAX_MEAN_OFFSET_M * sums[1] + math.sqrt(sums[1])
-    token.is_suspect = sums[2] ** 2 + sums[3] ** 2 > limit**2
+    is_suspect = sums[2] ** 2 + sums[3] ** 2 > limit**2
     is_sampled = workspace.table.counters[0].frame % _SAMPLE_PERIOD_FRAMES == 0
-    if not (token.is_suspect or is_sampled or sums[0] < _INITIAL_SAMPLE_COUNT):
+    is_offered = is_suspect | is_sampled | (sums[0] < _INITIAL_SAMPLE_COUNT)
+    if not (is_offered and _is_foreign_token(centres_xy_m, row, own_m2, token)):
         return False
+    token.is_suspect = is_suspect
     token.survey_variance_m2 = _SURVEY_SIGMA_M**2 + (_SURVEY_SIGMA_RAD * token.range_m) ** 2
     token.sensor_xx_m2, token.sensor_yy_m2 = token.xx_m2, token.yy_m2
     token.xx_m2 += token.survey_variance_m2

@@ -9,7 +9,7 @@ from typing import Final
 
 from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.slots import Record, RecordArray
+from polefuse.fusion.slots import Record, RecordArray, prefetch_estimate
 from polefuse.jit import internal_kernel
 from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit
 
@@ -57,6 +57,10 @@ def capture_landmarks(
         monitor.track_mask,
         0,
     )
+    while mask:
+        prefetch_estimate(slots, tracks[find_lowest_bit(mask)].slot_index)
+        mask &= mask - 1
+    mask = monitor.track_mask
     while mask:
         index, mask = find_lowest_bit(mask), mask & mask - 1
         track = tracks[index]

@@ -3,6 +3,7 @@
 The steps are counted and not timed, so a run in virtual time is deterministic.
 """
 
+import functools
 import math
 from collections.abc import Callable, Iterator
 from typing import Final
@@ -210,11 +211,13 @@ class ProposalMonitor:
         """Verify the pairs that probably agree. Return at most one that needs a search instead."""
         pairs, refuted = get_pairs(group), []
         is_fused = ~self._state.monitors["is_excluded"][group["pole_rows"][: len(pairs)]]
-        views = [View(self._state, group, member) for member in range(len(pairs))]
+        get_view = functools.cache(functools.partial(View, self._state, group))
         is_due = (pairs["agreement"] > PROBABLE_AGREEMENT) & ~pairs["is_verified"] & is_fused
         indices = [(member, other) for member, other in np.argwhere(is_due).tolist()]
         for index in sorted(indices, key=lambda index: index[0] != first):
-            if is_due[index] and verify_pair(views[index[0]], views[index[1]].tracks, pairs, index):
+            if is_due[index] and verify_pair(
+                get_view(index[0]), get_view(index[1]).tracks, pairs, index
+            ):
                 refuted.append(index)
             is_due[index[::-1]] = False
         group["verified_frame"] = group["compared_frame"]

@@ -87,8 +87,9 @@ def list_points(log: RecordArray, log_count: int, errors: NDArray[np.float64]) -
 
 
 def _convert_errors(surveyed_m: complex, errors: NDArray[np.float64]) -> Pose:
-    origin_m = complex(surveyed_m) + complex(errors[X], errors[Y])
-    return Pose(origin_m, cmath.rect(1, errors[HEADING]), float(errors[LATENCY]), False)
+    values = errors.tolist()
+    origin_m = complex(surveyed_m) + complex(values[X], values[Y])
+    return Pose(origin_m, cmath.rect(1, values[HEADING]), values[LATENCY], False)
 
 
 def get_estimated_pose(group: Record, member: int) -> Pose:
@@ -135,7 +136,7 @@ class View:
         row, errors = group["pole_rows"][member], group["estimate"]["errors"][member]
         monitor = state.monitors[row]
         self.points = list_points(state.logs[row], monitor["log_count"], errors)
-        self.pose = get_estimated_pose(group, member)
+        self.pose = _convert_errors(group["origins_m"][member], errors)
         self.seen_ranges_m = monitor["seen_ranges_m"].copy()
 
     @functools.cached_property
