@@ -5,13 +5,16 @@ import numpy as np
 import pytest
 from numba.core.errors import TypingError
 
+from polefuse.simd import transposition
 from polefuse.simd.arrays import (
     allocate_aligned,
     gather_vector,
     get_block_rows,
+    load_short_array,
     load_vector,
     prefetch_rows,
     scatter_vector,
+    store_short_array,
     store_vector,
 )
 from polefuse.simd.blocks import allocate_rows, load_fields, load_rows, store_block
@@ -121,3 +124,37 @@ def test_bounds_check_covers_every_lane(access_lanes):
     for start in (-1, 1):
         with pytest.raises(IndexError):
             function(array, start)
+
+
+@pytest.mark.parametrize("is_one_register", [False, True])
+@pytest.mark.parametrize("width", [3, 4, 7, 16, 21])
+def test_rows_are_transposed_with_each_register_width(monkeypatch, is_one_register, width):
+    monkeypatch.setattr(transposition, "IS_VECTOR_ONE_REGISTER", is_one_register)
+
+    @numba.njit
+    def swap_columns(matrix, rows, columns):
+        block = load_rows(matrix, load_vector(rows, 0), width)
+        for column in range(width):
+            store_vector(columns, column * LANE_COUNT, block[column])
+            block[column] = -block[column]
+        store_block(matrix, load_vector(rows, 0), block)
+
+    matrix = np.arange(40 * width, dtype=np.float32).reshape(-1, width)
+    rows = np.random.default_rng(0).permutation(len(matrix))[:LANE_COUNT].astype(np.int32)
+    expected, columns = matrix.copy(), np.zeros((width, LANE_COUNT), np.float32)
+    swap_columns(matrix, rows, columns)
+    assert columns.tolist() == expected[rows].T.tolist()
+    expected[rows] *= -1
+    assert matrix.tolist() == expected.tolist()
+
+
+def test_short_array_is_padded_with_zeros_and_stored_within_its_field():
+    @numba.njit
+    def increment_values(records):
+        vector = load_short_array(records[0].values)
+        store_short_array(records[0].values, vector + 1)
+        return sum_lanes(vector)
+
+    records = np.array([([1, 2, 3], 9)], [("values", np.float32, 3), ("next", np.float32)])
+    assert increment_values(records) == 6
+    assert records.view(np.float32).tolist() == [2, 3, 4, 9]

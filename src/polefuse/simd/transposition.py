@@ -1,11 +1,18 @@
 """Generates the code that transposes LANE_COUNT rows of 32-bit words to vectors, and back."""
 
+import itertools
 from typing import Any, Final
 
 from llvmlite import ir
 from numba.core import cgutils
 
-from polefuse.simd.vectors import INTEGER_TYPE, LANE_COUNT, LLVM_TYPES, emit_shuffle
+from polefuse.simd.vectors import (
+    INTEGER_TYPE,
+    IS_VECTOR_ONE_REGISTER,
+    LANE_COUNT,
+    LLVM_TYPES,
+    emit_shuffle,
+)
 
 WORD_BYTES: Final = 4
 WORDS_TYPE: Final = LLVM_TYPES[INTEGER_TYPE]
@@ -46,6 +53,47 @@ def _transfer_tile(builder: Any, rows: list[Any], block: Any, width: int, is_sto
         builder.store(vector, column)
 
 
+def _transpose_quads(builder: Any, vectors: list[Any]) -> list[Any]:
+    """Transpose the 4 by 4 matrix in each half of four vectors of eight words."""
+    lower = 0, 8, 1, 9, 4, 12, 5, 13
+    for _ in range(2):
+        vectors = [
+            emit_shuffle(builder, vectors[row], vectors[row + 2], [lane + shift for lane in lower])
+            for row in range(2)
+            for shift in (0, 2)
+        ]
+    return vectors
+
+
+def _transfer_quads(builder: Any, rows: list[Any], block: Any, width: int, is_store: bool) -> None:
+    """Like _transfer_tile, for 256-bit registers, of which a whole tile would need 32.
+
+    It takes four columns of eight rows at a time. The loads and stores exchange the halves.
+    """
+    quad_type, half_type = (ir.VectorType(WORDS_TYPE.element, count) for count in (4, 8))
+    block = builder.bitcast(block, half_type.as_pointer())
+    for first, half in itertools.product(sorted({*range(0, width - 4, 4), width - 4}), range(2)):
+        offset = cgutils.intp_t(first * WORD_BYTES)
+        quads = [
+            builder.bitcast(builder.gep(row, [offset]), quad_type.as_pointer())
+            for row in rows[8 * half : 8 * half + 8]
+        ]
+        columns = [builder.gep(block, [cgutils.intp_t(2 * (first + i) + half)]) for i in range(4)]
+        if is_store:
+            vectors = _transpose_quads(builder, [*map(builder.load, columns)])
+            for row, quad in enumerate(quads):
+                vector, lanes = vectors[row % 4], [row // 4 * 4 + lane for lane in range(4)]
+                builder.store(emit_shuffle(builder, vector, vector, lanes), quad, align=1)
+        else:
+            values = [builder.load(quad, align=1) for quad in quads]
+            vectors = [
+                emit_shuffle(builder, values[row], values[row + 4], list(range(8)))
+                for row in range(4)
+            ]
+            for column, vector in zip(columns, _transpose_quads(builder, vectors), strict=True):
+                builder.store(vector, column)
+
+
 def _define_function(function: Any, width: int, is_store: bool) -> None:
     function.linkage = "linkonce_odr"
     function.attributes.add("alwaysinline" if width <= _MAX_INLINED_WIDTH else "noinline")
@@ -55,6 +103,7 @@ def _define_function(function: Any, width: int, is_store: bool) -> None:
         builder.mul(builder.sext(builder.extract_element(rows, lane), row_bytes.type), row_bytes)
         for lane in map(cgutils.int32_t, range(LANE_COUNT))
     ]
+    transfer = _transfer_tile if IS_VECTOR_ONE_REGISTER or width < 4 else _transfer_quads
     zero, step = cgutils.intp_t(0), cgutils.intp_t(width)
     last_start = builder.sub(word_count, step)
     with cgutils.for_range_slice(builder, zero, word_count, step) as (start, _):
@@ -62,7 +111,7 @@ def _define_function(function: Any, width: int, is_store: bool) -> None:
         start = builder.select(builder.icmp_signed("<", start, last_start), start, last_start)
         tile = builder.gep(data, [builder.mul(start, cgutils.intp_t(WORD_BYTES))])
         addresses = [builder.gep(tile, [offset]) for offset in offsets]
-        _transfer_tile(builder, addresses, builder.gep(block, [start]), width, is_store)
+        transfer(builder, addresses, builder.gep(block, [start]), width, is_store)
     builder.ret_void()
 
 
