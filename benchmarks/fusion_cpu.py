@@ -1,8 +1,10 @@
 """Compares fusion's CPU time per result with that of earlier revisions, with cold caches.
 
 python -m benchmarks.fusion_cpu BASELINE... [--world field] [--seed N] [--intersections N]
+                                [--bundle dense | --recording DIRECTORY]
 
-It records one sector's batches with the planner in the loop. All versions then fuse each frame in
+A recording, such as one of detection_recording.py, plays with the `detections` bundle.
+It records one sector's batches in a run on the virtual clock. All versions then fuse each frame in
 turn on one core, so that they share the host's noise. A baseline is a Git revision, or a directory
 that contains the polefuse package.
 """
@@ -16,36 +18,37 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 
 from benchmarks.accuracy.points import WORLD_KEYS
-from benchmarks.accuracy.recordings import record_sector
-from benchmarks.accuracy.replay import Replay
 from benchmarks.server_cpu import REPOSITORY, locate_source
-from polefuse.codec.bundle import load_bundle
+from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.virtual.runner import summarize_scenario
 
 WORKER_PATH = Path(__file__).with_name("fusion_cpu_worker.py")
 DURATION_S = 20
 SKIPPED_FRAME_COUNT = 100  # while slots and calibration settle
 
 
-def record_batches(world: str, seed: int, intersection_count: int) -> tuple:
-    """Return a sector's layout, and the arguments of each call of fuse_frame."""
-    site = {"intersections": intersection_count, "intersections_per_sector": intersection_count}
-    document = {"seed": seed, "duration_s": DURATION_S, "site": site}
-    scenario = parse_scenario(document | WORLD_KEYS[world])
-    replay = Replay(scenario, record_sector(scenario, 0), load_bundle("compact"))
-    batches, fuse_frame = [], replay.fusion.fuse_frame
+def record_batches(document: dict) -> tuple:
+    """Return a sector's layout and bundle name, and the arguments of each call of fuse_frame."""
+    calls = {}  # by the fusion of each replica
 
-    def record_batch(*arguments):
-        batches.append(copy.deepcopy(arguments))
-        return fuse_frame(*arguments)
+    class RecordingFusion(SectorFusion):
+        def __init__(self, layout, bundle):
+            super().__init__(layout, bundle)
+            calls[self] = layout, bundle.name, []
 
-    replay.fusion.fuse_frame = record_batch
-    replay.run_frames()
-    return replay.layout, batches
+        def fuse_in_steps(self, *arguments):
+            calls[self][2].append(copy.deepcopy(arguments))
+            return super().fuse_in_steps(*arguments)
+
+    with mock.patch("polefuse.sector.pipeline.SectorFusion", RecordingFusion):
+        summarize_scenario(parse_scenario(document), process_count=1)
+    return max(calls.values(), key=lambda item: len(item[2]))
 
 
 def time_frames(sources: list[Path], path: Path, frame_count: int) -> np.ndarray:
@@ -76,16 +79,24 @@ def main() -> None:
     parser.add_argument("--world", choices=WORLD_KEYS, default="standard")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--intersections", type=int, default=50)
+    parser.add_argument("--bundle", choices=("compact", "dense"), default="compact")
+    parser.add_argument("--recording", metavar="DIRECTORY")
     options = parser.parse_args()
+    document = {"seed": options.seed, "duration_s": DURATION_S}
+    if options.recording:
+        document |= {"sensors": {"recording": options.recording}, "model": {"bundle": "detections"}}
+    else:
+        site = dict.fromkeys(("intersections", "intersections_per_sector"), options.intersections)
+        document |= {"site": site, "model": {"bundle": options.bundle}} | WORLD_KEYS[options.world]
     with tempfile.TemporaryDirectory() as directory:
         sources = [
             locate_source(name, Path(tempfile.mkdtemp(dir=directory))) for name in options.baselines
         ]
-        layout, batches = record_batches(options.world, options.seed, options.intersections)
+        layout, bundle_name, batches = record_batches(document)
         path = Path(directory, "batches.pickle")
-        path.write_bytes(pickle.dumps((layout, batches)))
+        path.write_bytes(pickle.dumps((layout, bundle_name, batches)))
         times_s = time_frames([*sources, REPOSITORY / "src"], path, len(batches))
-    times_ms = 1000 * times_s[SKIPPED_FRAME_COUNT:].mean(axis=0) / options.intersections
+    times_ms = 1000 * times_s[SKIPPED_FRAME_COUNT:].mean(axis=0) / layout.intersection_count
     print("| Version | Fusion, ms per result | Ratio | Calibration | Ratio |\n" + "|---" * 5 + "|")
     for name, row_ms in zip([*options.baselines, "working tree"], times_ms, strict=True):
         cells = (

@@ -15,8 +15,8 @@ EVICTED_BYTES = 24 << 20  # a server fuses other shards between two frames of on
 
 
 def main() -> None:
-    layout, batches = pickle.loads(Path(sys.argv[1]).read_bytes())
-    fusion, ballast = SectorFusion(layout, load_bundle("compact")), np.ones(EVICTED_BYTES // 8)
+    layout, bundle_name, batches = pickle.loads(Path(sys.argv[1]).read_bytes())
+    fusion, ballast = SectorFusion(layout, load_bundle(bundle_name)), np.ones(EVICTED_BYTES // 8)
     observe_frame, calibration_starts_s = fusion.calibration.observe_frame, []
 
     def time_calibration(*arguments):
@@ -30,8 +30,10 @@ def main() -> None:
         batch = copy.deepcopy(batches[int(line)])
         start_s = time.thread_time()
         fusion.fuse_frame(*batch)
+        # An idle frame skips calibration.
+        middle_s = calibration_starts_s.pop() if calibration_starts_s else time.thread_time()
+        fusion.calibration.monitor.run_steps()
         end_s = time.thread_time()
-        middle_s = calibration_starts_s.pop() if calibration_starts_s else end_s  # an idle frame
         print(middle_s - start_s, end_s - middle_s, flush=True)
 
 
