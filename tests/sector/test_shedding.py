@@ -1,5 +1,4 @@
 import itertools
-from functools import partial
 
 import pytest
 
@@ -12,7 +11,7 @@ from polefuse.results.tables import AbstainReason
 from polefuse.sector.shedding import is_frame_served
 from polefuse.wire.drops import DropReason
 from tests.support.sector.shared_workers import SHARD_COSTS_MS, SharedWorkers
-from tests.support.sector.shedding import collect_reasons, pause_two_nodes
+from tests.support.sector.shedding import collect_reasons, pause_two_nodes, run_at_frame_share
 from tests.support.sector_cluster import start_cluster
 
 
@@ -23,18 +22,6 @@ def test_every_sector_gets_its_count_of_any_twelve_frames(served_count, phase_ms
     flags = [is_frame_served(frame, phase_ms * MILLISECOND_NS, served_count) for frame in frames]
     assert {sum(flags[start : start + 12]) for start in range(28)} == {served_count}
     assert all(map(max, flags, flags[1:])) == (served_count >= 6)
-
-
-def set_shares(load, frame_share, *_):
-    load.frame_share = load.planned_share = frame_share
-    load._frame_shares.append(frame_share)
-
-
-def run_at_frame_share(cluster, frame_share, frame_count):
-    for load in cluster.worker_loads.values():
-        load._update_shares = partial(set_shares, load, frame_share)
-        load._update_shares()
-    return cluster.run_frames(frame_count)
 
 
 @pytest.mark.parametrize("served_count", [0, 3, 6, 9])

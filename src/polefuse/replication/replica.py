@@ -327,7 +327,8 @@ class Replica(ReplicaQueries):
             self._seal_without_owner()
         if self._timeline.clock.is_synchronized and not learner.is_backlogged:
             self._outages.fill_outages(
-                self._acceptor.get_sealed_frame(), self._breaker.is_recovering
+                self._acceptor.get_sealed_frame(),
+                self._breaker.is_recovering or self._load.is_short_of_time,
             )
             self._segments.request_segment()
             self._copier.resume_copy()
@@ -359,7 +360,7 @@ class Replica(ReplicaQueries):
 
     def _receive_prepare(self, node: int, message: messages.Prepare) -> None:
         if node != self.identity.node:
-            self._observe_request(message.start, message.ballot, phase=1)
+            self._observe_request(message.start, message.stop, message.ballot, phase=1)
         self._acceptor.receive_prepare(node, message)
 
     def _receive_promise(self, node: int, message: messages.Promise) -> None:
@@ -375,7 +376,7 @@ class Replica(ReplicaQueries):
         self._acceptor.receive_accept(node, message)
         if node == self.identity.node:
             return
-        self._observe_request(message.span.start, message.ballot, phase=2)
+        self._observe_request(message.span.start, message.span.stop, message.ballot, phase=2)
         self._commits.observe_accept(message)
         if self._proposer.rounds:
             self._takeovers.adopt_proposal(message)
@@ -387,9 +388,11 @@ class Replica(ReplicaQueries):
         else:
             self._commits.receive_accepted(node, message)
 
-    def _observe_request(self, start: int, ballot: Ballot, phase: int) -> None:
+    def _observe_request(self, start: int, stop: int, ballot: Ballot, phase: int) -> None:
         self._proposer.observe_ballot(ballot.number)
-        if start < self._timeline.get_first_live_frame():
+        if stop <= self._timeline.get_first_live_frame():
             self._outages.observe_request()
+        elif stop > start + 1:
+            self._takeovers.backlog.observe_request(ballot.node, start, stop)
         elif start not in self._learner.known:
             self._takeovers.observe_request(start, ballot, phase)

@@ -7,7 +7,13 @@ from typing import Final
 from msgspec.structs import replace
 
 from polefuse.config.site import Sector
-from polefuse.constants import DEADLINE_NS, EVIDENCE_WINDOW_FRAMES, PLAN_LEAD_FRAMES
+from polefuse.constants import (
+    DEADLINE_NS,
+    EVIDENCE_WINDOW_FRAMES,
+    FRAME_PERIOD_NS,
+    MILLISECOND_NS,
+    PLAN_LEAD_FRAMES,
+)
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.replication.interface import Decision, Instant, ProposalRequest
@@ -46,6 +52,8 @@ from polefuse.wire.plan import Plan
 _CACHED_SETTINGS_COUNT: Final = 4
 # What each pole of a further radio sector adds to a takeover on a slow machine.
 _MAX_TAKEOVER_NS_PER_POLE: Final = 320_000
+# A deferred fusion checks at this interval whether it may start.
+_DEFERRAL_NS: Final = 5 * MILLISECOND_NS
 
 
 class FrameProposer:
@@ -72,6 +80,7 @@ class FrameProposer:
         self._sessions = sessions
         self._is_takeover: dict[int, bool] = {}  # by requested frame
         self._credit = FrameCredit(load.credit, settings.layout.phase_ns)
+        self._deferral_end_ns = 0
         self._claimed_frame = 0  # the newest for which _credit has decided
         self._anticipated_frames: list[int] = []  # of _is_takeover, without a decided owner
         self._proposals: dict[int, tuple[bytes, bytes, Owner]] = {}  # by undecided frame
@@ -196,6 +205,7 @@ class FrameProposer:
         else:
             previous_frame = max([self.outcomes.newest_frame, *self._proposals])
             deadline_ns = self._get_close_timer().get_deadline_ns(previous_frame)
+            deadline_ns = max(deadline_ns, self._deferral_end_ns)
         # Lag is measured from deadline_ns, so it is never earlier than the frame became due.
         self.deadline_ns = max(deadline_ns, min(time_ns, self.deadline_ns))
 
@@ -220,6 +230,11 @@ class FrameProposer:
         if time_ns < self.deadline_ns or len(self._is_takeover) < request_count:
             return {}
         closing, requests = self._get_close_timer(), {}
+        if self._load.has_competing_frames and self._should_defer_fusion(
+            time_ns, closing.collection
+        ):
+            self.deadline_ns = self._deferral_end_ns = time_ns + _DEFERRAL_NS
+            return {}
         collection, node = closing.collection, self._replica.identity.node
         is_abstaining = self.outcomes.result_frame < self.outcomes.newest_frame
         if collection.is_closed or closing.check_close(time_ns, self.pipeline, is_abstaining):
@@ -252,6 +267,17 @@ class FrameProposer:
         if not collection.is_provisional:
             offset_ns = collection.batch_ns - collection.capture_ns
             self._replica.expect_close(collection.frame, offset_ns, collection.plan.receivers)
+
+    def _should_defer_fusion(self, time_ns: int, collection: FrameCollection) -> bool:
+        """Return whether fusing collection now could make the round of an older frame late."""
+        load, frame = self._load, collection.frame
+        age_ns = time_ns - collection.capture_ns
+        if frame in self._proposals or age_ns > load.latest_fusion_offset_ns:
+            return False
+        if load.is_shedding and load.has_silent_peer(time_ns - self._replica.clock_offset_ns):
+            return True  # Its frames need takeovers.
+        slack_ns = DEADLINE_NS - FRAME_PERIOD_NS - age_ns
+        return frame - 1 in self._proposals and 0 < slack_ns < load.meter.fusion_ns + load.commit_ns
 
     def _get_close_timer(self) -> CloseTimer:
         frame = min(self._is_takeover)
@@ -378,6 +404,7 @@ class FrameProposer:
         is_receiver = self._replica.identity.node in collection.plan.receivers
         # Seeding the slots costs several fusions, and would yield only an older frame's evidence.
         may_fuse = is_on_time and not (is_failover and not is_receiver and load.is_short_of_time)
+        may_fuse &= bool(collection.log) or not is_skipping
         lag_ns = 0 if is_takeover else time_ns - self.deadline_ns
         load.record_proposal(grants is not None and may_fuse, age_ns, lag_ns)
         if grants is not None and may_fuse and collection.frame > pipeline.fusion.newest_frame:
@@ -399,6 +426,9 @@ class FrameProposer:
             yield
         else:
             is_overload |= not (is_on_time or is_failover) and load.is_busy
+            if age_ns > DEADLINE_NS:  # The votes of a busy peer may have delayed its plan.
+                members = self._pipeline_settings.members
+                is_overload |= self._replica.has_busy_peer(collection.frame, members)
             reason = AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             # A frame that is shed on time has lost nothing through a pause.
             is_foreseen = load.planned_share < 1 and age_ns < DEADLINE_NS

@@ -55,6 +55,7 @@ class Relay:
         owner_node: int | None,
         members: tuple[int, ...],
         hellos: list[Hello],
+        is_shedding: bool = False,
     ) -> dict[int, RelayMessage]:
         """Return the messages of the batch at batch_ns, by node. collections is in frame order.
 
@@ -80,17 +81,23 @@ class Relay:
                 route.log_count, route.batch_ns = len(logs), batch_ns
         if not all(hello.is_clock_verified for hello in hellos):
             for node in set(members) - {self._node}:
-                self._add_hellos(messages, batch_ns, node, hellos)
+                self._add_hellos(messages, batch_ns, node, hellos, is_urgent=True)
         elif hellos and owner_node is not None and owner_node != self._node:
-            self._add_hellos(messages, batch_ns, owner_node, hellos)
+            # With is_shedding, poles upload nothing for lack of grants, which the owner knows.
+            is_urgent = not (is_shedding or all(hello.is_uploading for hello in hellos))
+            self._add_hellos(messages, batch_ns, owner_node, hellos, is_urgent)
         return messages
 
     def _add_hellos(
-        self, messages: dict[int, RelayMessage], batch_ns: int, owner_node: int, hellos: list[Hello]
+        self,
+        messages: dict[int, RelayMessage],
+        batch_ns: int,
+        owner_node: int,
+        hellos: list[Hello],
+        is_urgent: bool,
     ) -> None:
-        """Relay hellos, unless they only keep paths open and would need a message of their own."""
+        """Relay hellos, unless they can wait and would need a message of their own."""
         is_due = abs(batch_ns - self._hello_batch_ns) >= _KEEPALIVE_RELAY_INTERVAL_NS
-        is_urgent = not all(hello.is_uploading for hello in hellos)
         if is_due or is_urgent or owner_node in messages:
             messages.setdefault(owner_node, RelayMessage(batch_ns)).hellos = hellos
             self._hello_batch_ns = batch_ns

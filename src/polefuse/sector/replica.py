@@ -11,6 +11,7 @@ from polefuse.constants import (
     MILLISECOND_NS,
     PLAN_LEAD_FRAMES,
 )
+from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.replication.checkpoints import find_newest_plan
 from polefuse.replication.interface import (
     Decision,
@@ -237,6 +238,14 @@ class SectorReplica(SectorQueries):
             return 0
         return self._proposer.find_fusion_rank(now_ns + self.clock_offset_ns)
 
+    @property
+    def _is_owner_shedding(self) -> bool:
+        """Whether all open plans shed frames. The owner is then their only receiver."""
+        collections = self._ingest.open_collections
+        return bool(collections) and all(
+            item.plan.served_count < SKIP_PERIOD_FRAMES for item in collections
+        )
+
     def _continue_close(
         self, now: Instant, steps: Generator[None, None, dict[int, RelayMessage]]
     ) -> None:
@@ -296,7 +305,9 @@ class SectorReplica(SectorQueries):
             is_due = time_ns >= early.deadline_ns - RELEASE_SLACK_NS
             if is_due or effects.decisions or effects.read_answers:
                 effects.decisions += early.release_decisions(time_ns)
-                effects.read_answers = [*map(early.hide_outcomes, effects.read_answers)]
+        if answers := effects.read_answers:
+            time_ns = now.monotonic_ns + self.clock_offset_ns
+            effects.read_answers = [early.hide_outcomes(item, time_ns) for item in answers]
 
     def _queue_decision(self, time_ns: int, decision: Decision, effects: Effects) -> None:
         """Add decision to effects, or hold it if it is an early abstain."""
@@ -325,7 +336,8 @@ class SectorReplica(SectorQueries):
         if self._batch_deadline_ns > time_ns - self.clock_offset_ns:
             previous_ns = min(self._batch_ns, time_ns)  # the group clock can step backwards
             # The lag of its timers tells a relieved worker whether it still loses CPU time.
-            needs_timer = self._ingest.gets_uploads or self._load.needs_relief
+            gets_uploads = self._ingest.gets_uploads and not self._is_owner_shedding
+            needs_timer = gets_uploads or self._load.needs_relief
             collections = self._ingest.open_collections
             batch_ns = find_next_batch_ns(time_ns, previous_ns, collections, needs_timer)
             self._batch_deadline_ns = max(batch_ns, time_ns) - self.clock_offset_ns
@@ -344,8 +356,11 @@ class SectorReplica(SectorQueries):
             )
         collections = [*ingest.collections.values()][-_RELAYED_FRAME_COUNT:]
         members = self._decisions.settings.members
+        is_shedding = self._is_owner_shedding or self._load.is_shedding
         self._send_relays(
-            self._relay.build_batch(time_ns, collections, self.owner_node, members, hellos)
+            self._relay.build_batch(
+                time_ns, collections, self.owner_node, members, hellos, is_shedding
+            )
         )
 
     def _send_relays(self, messages: Mapping[int, RelayMessage]) -> None:

@@ -15,6 +15,7 @@ from polefuse.replication.interface import Decision, ReadAnswer, ReadStatus
 from polefuse.replication.limits import EARLIEST_VOTE_NS, NEVER_NS
 from polefuse.replication.load.worker_load import LoadLevel
 from polefuse.results.packing import pack_abstain, unpack_outcome
+from polefuse.results.rows import has_any_result
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.plan import Plan
 
@@ -109,13 +110,17 @@ class EarlyAbstains:
         self._update_deadline()
         return released
 
-    def hide_outcomes(self, answer: ReadAnswer) -> ReadAnswer:
-        """Return answer without the held frames."""
-        if not (self._held and answer.outcomes and answer.first_frame <= self._held[-1].frame):
-            return answer
-        outcomes = answer.outcomes[: max(self._held[0].frame - answer.first_frame, 0)]
-        status = ReadStatus.FOUND if outcomes else ReadStatus.NOT_YET
-        return answer._replace(status=status, outcomes=outcomes)
+    def hide_outcomes(self, answer: ReadAnswer, time_ns: int) -> ReadAnswer:
+        """Return answer without the abstains that were decided before their capture.
+
+        They may come from a peer, or from before a restart, so they need not be held here.
+        """
+        count = max((time_ns - self._phase_ns) // FRAME_PERIOD_NS + 1 - answer.first_frame, 0)
+        later_outcomes = answer.outcomes[count:]
+        if not later_outcomes or any(map(has_any_result, later_outcomes)):
+            return answer  # With a result, this node's clock is behind.
+        status = ReadStatus.FOUND if count else ReadStatus.NOT_YET
+        return answer._replace(status=status, outcomes=answer.outcomes[:count])
 
     def _update_deadline(self) -> None:
         self.deadline_ns = NEVER_NS

@@ -64,7 +64,7 @@ class Value(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One value for every frame in [start, stop). Only outages span more than one frame."""
+    """One value for every frame in [start, stop). Only abstains span more than one frame."""
 
     start: int
     stop: int

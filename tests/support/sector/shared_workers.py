@@ -183,12 +183,15 @@ class SharedWorkers:
     def run_frames(self, frame_count):
         """Advance the time, and return the frames that were captured meanwhile."""
         first_frame = self.clusters[0].frame
-        for _ in range(frame_count * FRAME_PERIOD_NS // TICK_NS):
+        self.run_ticks(frame_count * FRAME_PERIOD_NS // TICK_NS)
+        return range(first_frame, first_frame + frame_count)
+
+    def run_ticks(self, tick_count):
+        for _ in range(tick_count):
             for cluster in self.clusters:
                 cluster.run_until(cluster.now_ns + TICK_NS)
             for worker in self.workers:
                 worker.run_until(self.clusters[0].now_ns)
-        return range(first_frame, first_frame + frame_count)
 
     def compute_outcome_shares(self, frames):
         """Return the fractions of frames that are late, an on-time abstain or a result."""

@@ -1,7 +1,21 @@
 """Shared helpers for the tests of shedding."""
 
+from functools import partial
+
 from polefuse.results.packing import unpack_outcome
 from tests.support.sector.shared_workers import SharedWorkers
+
+
+def set_shares(load, frame_share, *_):
+    load.frame_share = load.planned_share = frame_share
+    load._frame_shares.append(frame_share)
+
+
+def run_at_frame_share(cluster, frame_share, frame_count):
+    for load in cluster.worker_loads.values():
+        load._update_shares = partial(set_shares, load, frame_share)
+        load._update_shares()
+    return cluster.run_frames(frame_count)
 
 
 def pause_two_nodes(frame_count):

@@ -203,7 +203,10 @@ class FrameTiming:
             # The longer durations include this worker's queue, which the proposal has left.
             usual_ns = min(self._high_ns, self._low_ns + _HEDGE_MARGIN_NS)
             delay_ns = max(usual_ns, self.farthest_round_trip_ns + _MIN_WORK_NS)
-        return delay_ns + self.queue_ns
+        delay_ns += self.queue_ns
+        if self._load.is_shedding:  # Queues lengthen the durations, but not the deadline.
+            return min(delay_ns, max(_LATEST_HEDGE_NS - offset_ns, _HEDGE_MARGIN_NS))
+        return delay_ns
 
     def has_failed(self, node: int) -> bool:
         """Return whether the peer node has been silent on all sectors for longer than a stall."""

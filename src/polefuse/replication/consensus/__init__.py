@@ -43,6 +43,10 @@ committing earlier ones, and a saturated member waits for any owner that still s
 this waiting ends when the frame is 600 to 700 ms old. Frames that remain undecided for 2 s are
 filled by one round for the whole range.
 
+A saturated member starts no round for a single frame that is over 400 ms old, or retries a late
+one. The running member of top priority instead decides the backlog and the next frame in one
+round, whose abstain names it as the owner.
+
 Under enough load, rounds only delay and preempt each other. A member whose heartbeats wait in
 queues, and that has started eight rounds without learning any live frame, therefore suspends its
 takeovers: for 4 s if it has top priority, and otherwise for 12 s, or until 32 live frames are

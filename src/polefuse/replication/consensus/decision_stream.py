@@ -8,7 +8,7 @@ from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import DecisionRequest
 from polefuse.replication.outbox import Outbox
 from polefuse.storage.frame_set import FrameSet
-from polefuse.storage.values import NO_FRAME
+from polefuse.storage.values import NO_FRAME, Span
 
 
 class DecisionStream:
@@ -38,7 +38,7 @@ class DecisionStream:
             self.next_frame = self.verified_frame = newest_frame
         decisions = []
         while (frame := self.next_frame) <= newest_frame:
-            span = cache.get(frame)
+            span = cache.get(frame) or self._find_live_range(frame)
             if span is not None:
                 value = span.value
                 decisions.append(
@@ -57,6 +57,12 @@ class DecisionStream:
             if span is None:
                 self.verified_frame = max(self.verified_frame, self.next_frame)
         return decisions
+
+    def _find_live_range(self, frame: int) -> Span | None:
+        """Return the decided span of several frames that includes frame, if that is live."""
+        if frame < self._timeline.get_first_live_frame():
+            return None
+        return self._learner.find_cached_span(frame)
 
     def is_left_to_transfer(self, frame: int) -> bool:
         """Return whether the unknown frame extends a gap, and a peer has already streamed it.

@@ -137,6 +137,11 @@ class Learner:
             return [self.cache[start]]
         return [span for span in self.cache.values() if span.start < stop and start < span.stop]
 
+    def find_cached_span(self, frame: int) -> Span | None:
+        """Return the cached span that includes frame."""
+        spans = self.list_cached_spans(frame, frame + 1) if frame in self.known else ()
+        return spans[0] if spans else None
+
     def find_missing_frames(self) -> FrameSet:
         """Return the unknown frames that are retained and no longer live."""
         epochs, stop = self._membership.epochs.items, self._timeline.get_first_live_frame()

@@ -417,7 +417,13 @@ class Proposer:
     def _build_value(self, round_: _Round, start: int, stop: int) -> Value | None:
         """Return a value for the undecided [start, stop); None if the application has time to."""
         if round_.stop - round_.start > 1:
-            return Value(self._overloads.choose_abstain(start, stop, round_.epoch))
+            abstain = Value(self._overloads.choose_abstain(start, stop, round_.epoch))
+            if stop <= self._timeline.get_first_live_frame():
+                return abstain
+            # The end of a backlog names an owner, for a return to one-phase commits.
+            revision = round_.epoch.configuration.revision
+            abstain = replace(abstain, next_owner=self._membership.identity, revision=revision)
+            return self._update_proposal(stop - 1, abstain)
         if (value := self.proposals.get(start)) is None:
             if self._timeline.get_age_ns(start) < LATEST_PROPOSAL_NS:
                 return None

@@ -16,6 +16,7 @@ import msgspec
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, LATEST_CLOSE_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.clock.timing import FrameTiming
+from polefuse.replication.consensus.backlog import BacklogFiller
 from polefuse.replication.consensus.decision_stream import DecisionStream
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.consensus.proposer import Proposer
@@ -34,7 +35,7 @@ from polefuse.replication.membership.epoch_log import EpochLog
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Accept, Accepted, DecisionRequest, Prepare, Promise
 from polefuse.replication.outbox import Outbox
-from polefuse.storage.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner, Span
+from polefuse.storage.values import NO_BALLOT, NO_FRAME, OWNER_BALLOT_NUMBER, Ballot, Owner, Span
 
 # Members learn of a bootstrap up to two heartbeats apart. The primary must choose the first frame,
 # since a standby's round would start too late.
@@ -75,6 +76,7 @@ class TakeoverScheduler:
         load: WorkerLoad,
     ) -> None:
         self.deadline_ns = 0
+        self.backlog = BacklogFiller(timeline, membership, learner, proposer, load)
         self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
@@ -87,8 +89,8 @@ class TakeoverScheduler:
         self._load = load
         self._frames: dict[int, _OpenFrame] = {}
         self._owner_decision = 0, 0  # the latest frame that its owner decided, and when
+        self._early_frame = NO_FRAME  # the newest that was decided before its capture
         self._newest_owner = _NO_OWNER  # that a live decision has named
-        self._sweep_frame = 0  # during an overload, the frames up to it are taken over together
 
     def reset_deadline(self) -> None:
         """Compute deadline_ns again, because a clock, a peer or the known frames have changed."""
@@ -149,8 +151,11 @@ class TakeoverScheduler:
     def observe_decision(self, span: Span) -> None:
         """Measure the duration of a frame that was just learned, or suspect its owner."""
         state, self.deadline_ns = self._frames.pop(span.start, None), 0
-        if span.start >= self._timeline.get_first_live_frame():
+        if span.stop > self._timeline.get_first_live_frame():
+            self.backlog.observe_decision(span.start, span.stop)
             self._breaker.record_live_decision()
+        if span.stop > self._timeline.get_current_frame() + 1:
+            self._early_frame = span.stop - 1
         self._newest_owner = span.value.next_owner or self._newest_owner
         named = self._frames.get(named_frame := span.start + PLAN_LEAD_FRAMES)
         if named and span.value.next_owner and self._timeline.get_age_ns(named_frame) > DEADLINE_NS:
@@ -174,11 +179,19 @@ class TakeoverScheduler:
         timeline, now_ns = self._timeline, self._timeline.now.monotonic_ns
         frame = self._learner.known.find_absent(timeline.get_first_live_frame())
         capture_ns, deadline_ns = timeline.get_capture_ns(frame), now_ns + LATEST_PROPOSAL_NS
+        if self.backlog.has_active_round():
+            self.deadline_ns = now_ns + FRAME_PERIOD_NS
+            return
         while capture_ns < deadline_ns:
             state = self._frames.get(frame)
             due_ns = capture_ns + (state.due_offset_ns if state else LATEST_CLOSE_NS)
-            if due_ns <= now_ns or frame <= self._sweep_frame:
+            if due_ns <= now_ns:
                 due_ns = self._take_over_frame(frame, capture_ns)
+                if self.backlog.has_active_round():
+                    deadline_ns = now_ns + FRAME_PERIOD_NS
+                    break
+                if now_ns > capture_ns + DEADLINE_NS and self._load.is_short_of_time:
+                    due_ns = max(due_ns, now_ns + FRAME_PERIOD_NS)  # Polling would add load.
             if due_ns < deadline_ns:
                 deadline_ns = due_ns
             frame, capture_ns = frame + 1, capture_ns + FRAME_PERIOD_NS
@@ -192,8 +205,9 @@ class TakeoverScheduler:
 
     def _get_state(self, frame: int) -> _OpenFrame:
         state = self._frames.get(frame) or self._frames.setdefault(frame, _OpenFrame())
-        if state.owner is _NO_OWNER and (span := self._learner.cache.get(frame - PLAN_LEAD_FRAMES)):
-            state.owner = span.value.next_owner or _NO_OWNER
+        if state.owner is _NO_OWNER:
+            span = self._learner.find_cached_span(frame - PLAN_LEAD_FRAMES)
+            state.owner = (span and span.value.next_owner) or _NO_OWNER
         return state
 
     def _suspect_silent_owner(self, frame: int, state: _OpenFrame) -> bool:
@@ -234,6 +248,12 @@ class TakeoverScheduler:
             return min(now_ns + FRAME_PERIOD_NS, last_turn_ns)
         if not self._is_round_useful(frame, capture_ns):
             return NEVER_NS
+        if self._is_backlog(frame, state):
+            if not self.backlog.has_turn(members):
+                return now_ns + FRAME_PERIOD_NS
+            if self.backlog.fill_backlog(frame):
+                self._breaker.record_round(frame)
+                return NEVER_NS
         skipped_nodes: tuple[int, ...] = ()
         if not self._is_retry(frame, state):
             if self._is_standby(frame, state) and self._proposer.has_quorum(
@@ -259,10 +279,7 @@ class TakeoverScheduler:
         turn_ns = timeline.get_capture_ns(frame) + LAST_TURN_NS
         if next(filter(membership.is_reachable, members)) != membership.node:
             return turn_ns + FRAME_PERIOD_NS
-        is_due = timeline.now.monotonic_ns >= turn_ns and not self._is_retry(frame, state)
-        if is_due and self._load.is_backlogged:  # The rounds then share messages and writes.
-            self._sweep_frame = timeline.get_current_frame() + 1
-        return 0 if frame <= self._sweep_frame else turn_ns
+        return turn_ns
 
     def _compute_due_offset_ns(self, frame: int, state: _OpenFrame) -> int:
         """Return the offset from capture at which it is this replica's turn to start a round."""
@@ -305,10 +322,7 @@ class TakeoverScheduler:
         membership, (ballot, _) = self._membership, state.progress
         node = state.owner.node if ballot == NO_BALLOT else ballot.node
         if node == _NO_OWNER.node:  # This replica may be committing the value that names it.
-            return (
-                self._proposer.has_round(frame - PLAN_LEAD_FRAMES, frame - PLAN_LEAD_FRAMES + 1)
-                and frame > self._sweep_frame
-            )
+            return self._proposer.has_round(frame - PLAN_LEAD_FRAMES, frame - PLAN_LEAD_FRAMES + 1)
         if ballot == NO_BALLOT and self._is_owner_silent(frame, state):
             return False
         if node == membership.node:
@@ -324,9 +338,21 @@ class TakeoverScheduler:
         now_ns = self._timeline.now.monotonic_ns
         if self._load.is_backlogged and state.owner is _NO_OWNER and not state.attempt_count:
             return True
-        is_late = self._is_too_late(frame)
+        has_failed = now_ns >= self._load.find_failure_ns(state.owner.node)
+        is_late = self._is_too_late(frame) and not has_failed
         owned_frame, decision_ns = self._owner_decision
         return is_late and owned_frame < frame and now_ns < decision_ns + LATEST_PROPOSAL_NS
+
+    def _is_backlog(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether frame is late, and a round for it alone would make later ones late."""
+        if not self._load.is_short_of_time:
+            return False
+        if state.attempt_count:
+            return self._timeline.get_age_ns(frame) > DEADLINE_NS
+        has_failed = self._timeline.now.monotonic_ns >= self._load.find_failure_ns(state.owner.node)
+        if has_failed and self._is_standby(frame, state) and not self._load.is_backlogged:
+            return False
+        return self._timeline.get_age_ns(frame) > LATEST_PROPOSAL_NS
 
     def _is_stalled(self, frame: int) -> bool:
         """Return whether a commit in progress may yet give frame to a peer that has its result."""
@@ -360,7 +386,7 @@ class TakeoverScheduler:
             if node != state.owner.node:
                 return node == membership.node
         summaries = membership.get_current_summaries().values()
-        is_named = frame - PLAN_LEAD_FRAMES in self._learner.cache
+        is_named = self._learner.find_cached_span(frame - PLAN_LEAD_FRAMES) is not None
         if not is_named and any(summary.health.warm_frame <= frame for summary in summaries):
             return False  # The frame has an owner, or soon will, of which this replica is unaware.
         for node in membership.epochs.get_members(frame):
@@ -371,7 +397,7 @@ class TakeoverScheduler:
     def _is_round_useful(self, frame: int, capture_ns: int) -> bool:
         is_standby = self._membership.node != self._membership.target.members[0]
         peers, oldest_ns = self._membership.peers, capture_ns - FRAME_PERIOD_NS
-        if self._load.is_shedding:  # A shed previous frame was sent early.
+        if self._load.is_short_of_time or self._early_frame >= frame - PLAN_LEAD_FRAMES:
             oldest_ns += EARLIEST_VOTE_NS
         return (
             not self._proposer.has_round(frame, frame + 1)

@@ -22,14 +22,15 @@ after 235 ms, by the median of the worker's recent fusions. A worker over 0.7 ad
 longest of its last five commits, and a new owner's first fusion counts three times. A burst of
 steal time sheds only such frames.
 
-An overload starts once a saturated worker has refused a frame in 6 of 11 frame periods, or after 6
-late decisions in a row. A period in which a frame closed after 225 ms counts three times. The
-worker then estimates which share of the frames fits, from its utilization, its queue and the frames
-that it has fused. It spreads that share evenly over its sectors and over time, and plans uploads
-for 5% more. The other frames are shed: they abstain with `overload`. A fused frame must now fit a
-slow fusion and the longest recent commit, and below a share of 0.75 also a takeover at 180 ms. The
-worker receives its sectors' uploads without a standby, and gives reads 1% of the core. The metrics
-`economy_frames_total` and `overload_frames_total` count cheaper plans and frames during an
+An overload starts once a saturated worker has refused a frame or had a queue of 50 ms in 6 of 11
+frame periods, after 4 late decisions in a row, or with a round for a backlog. Neither a pause nor
+the frames that it delays count. The worker then estimates which share of the frames fits, from its
+utilization, its queue and the frames that it has fused. It plans uploads for that share, and
+spreads it evenly over its sectors and over time. The other frames are shed: they abstain with
+`overload`. A fusion must now end by 155 ms, which leaves time for a takeover. It does not start
+while a peer has just fallen silent, or if it would hold the votes on the previous frame too long.
+The worker receives its sectors' uploads without a standby, and gives reads 1% of the core. The
+metrics `economy_frames_total` and `overload_frames_total` count cheaper plans and frames during an
 overload.
 
 A shed frame is proposed together with the frame before it, up to 90 ms before its own capture, so

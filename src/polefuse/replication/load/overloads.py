@@ -57,6 +57,8 @@ class OverloadRecord:
     def choose_abstain(self, start: int, stop: int, epoch: Epoch) -> bytes:
         """Return the outcome of the unproposed frames [start, stop) in epoch."""
         outcome = self._membership.get_outage_outcome(epoch)
+        stop = min(stop, self._timeline.get_current_frame() + 1)  # Later ones share the cause.
+        start = min(start, stop - 1)
         ranges = self.find_range(), *(item.overload_range for item in self.promises.values())
         is_overload = any(first <= start and stop <= end for first, end in ranges)
         is_overload &= not self.has_pause(start, stop)

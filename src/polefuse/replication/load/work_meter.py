@@ -16,6 +16,8 @@ _MIN_PAUSE_NS: Final = 3 * FRAME_PERIOD_NS
 _MAX_STARVATION_NS: Final = 1200 * MILLISECOND_NS
 _SMOOTHING, _MAX_OVERHEAD_SHARE = 0.1, 0.15
 _FUSION_SAMPLE_COUNT: Final = 5
+# Per interval without a fusion. It is lower while the slowdown explains their duration.
+_FUSION_DECAY: Final = 1 / 16
 _FUSION_MEMORY_NS: Final = 8 * FRAME_PERIOD_NS
 # A fusion that takes the first time lets the worker serve its other sectors after the second.
 _MIN_SPLIT_FUSION_NS, _MAX_STEP_NS = 12 * MILLISECOND_NS, 4 * MILLISECOND_NS
@@ -52,7 +54,7 @@ class WorkMeter:
         self._ending_fusion_ns: int | None = None  # the start of one whose work is not recorded
         self._fusion_cpu_ns = deque([0], _FUSION_SAMPLE_COUNT)
         self._fusion_ends_ns: dict[int, int] = {}  # by start, of the recent ones
-        self._undisturbed_fusion_ns = 0  # without other work between its steps
+        self.undisturbed_fusion_ns = 0  # without other work between its steps
         self._overhead_share = 0.0  # the usual CPU share outside the utilization
         self.slowdown = 1.0  # the ratio of the time in which the worker is runnable to CPU time
         self._runnable_sum_ns = self._cpu_sum_ns = 0  # from which slowdown comes; they decay
@@ -62,6 +64,11 @@ class WorkMeter:
         self._pause_ns = -NEVER_NS, -NEVER_NS  # the start and the end of the latest pause
         # At the start of this interval.
         self._start_busy_ns = self._start_cpu_ns = self._start_runnable_ns = 0
+
+    @property
+    def pause_end_ns(self) -> int:
+        """The end of the latest recorded pause."""
+        return self._pause_ns[1]
 
     def record_work(self, start_ns: int, now_ns: int) -> None:
         """Record that frame work has run since start_ns. Overlaps count once."""
@@ -85,9 +92,9 @@ class WorkMeter:
             is_fusion, step_ns = True, self._read_cpu_ns() - start_cpu_ns
             # Where the other work fills the core, each yield would wait for all of it.
             paused_ns = self._record_ns - now_ns - self.slowdown * cpu_ns
-            is_split = max(paused_ns, _MIN_SPLIT_FUSION_NS) < self._undisturbed_fusion_ns
+            is_split = max(paused_ns, _MIN_SPLIT_FUSION_NS) < self.undisturbed_fusion_ns
             if self.has_long_pauses:
-                remaining_ns = self._undisturbed_fusion_ns - self.slowdown * (cpu_ns + step_ns)
+                remaining_ns = self.undisturbed_fusion_ns - self.slowdown * (cpu_ns + step_ns)
                 is_split &= remaining_ns > _MIN_REMAINDER_NS
             if is_split and self.slowdown * step_ns >= _MAX_STEP_NS:
                 yield
@@ -139,12 +146,13 @@ class WorkMeter:
         self._fusion_ends_ns = {start: end for start, end in recent if end > oldest_ns}
         durations_ns = sorted(end - start for start, end in self._fusion_ends_ns.items())
         if not durations_ns:  # Otherwise no frame might be fused and measured again.
-            self._fusion_cpu_ns.append(self._fusion_cpu_ns[-1] * 15 // 16)
-        self._undisturbed_fusion_ns = round(self.slowdown * median_low(self._fusion_cpu_ns))
-        self.fusion_ns = self.slow_fusion_ns = self._undisturbed_fusion_ns
+            decay = 1 - _FUSION_DECAY / self.slowdown
+            self._fusion_cpu_ns.append(round(self._fusion_cpu_ns[-1] * decay))
+        self.undisturbed_fusion_ns = round(self.slowdown * median_low(self._fusion_cpu_ns))
+        self.fusion_ns = self.slow_fusion_ns = self.undisturbed_fusion_ns
         if len(durations_ns) > 1:
-            self.fusion_ns = max(median_low(durations_ns), self._undisturbed_fusion_ns)
-            self.slow_fusion_ns = max(durations_ns[-2], self._undisturbed_fusion_ns)
+            self.fusion_ns = max(median_low(durations_ns), self.undisturbed_fusion_ns)
+            self.slow_fusion_ns = max(durations_ns[-2], self.undisturbed_fusion_ns)
 
     def _add_busy_time(self, start_ns: int, now_ns: int) -> int:
         self._pause_ns, self._record_ns = self.find_pause_ns(now_ns), now_ns

@@ -13,6 +13,7 @@ from polefuse.constants import (
     DEADLINE_NS,
     FRAME_PERIOD_NS,
     MILLISECOND_NS,
+    PLAN_LEAD_FRAMES,
     SECOND_NS,
 )
 from polefuse.replication.history.copy_budget import CopyBudget
@@ -58,8 +59,11 @@ _LATEST_DECISION_NS: Final = DEADLINE_NS - 15 * MILLISECOND_NS
 _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
 # In an overload, a standby can still abstain on time if it starts by this offset from capture.
 LATEST_TAKEOVER_NS: Final = 180 * MILLISECOND_NS
-# Below this frame_share, the fused frames leave time for that, unless they start by this offset.
-_DEEP_OVERLOAD_SHARE, _MIN_FUSION_LIMIT_NS = 0.75, 130 * MILLISECOND_NS
+# Below this share, a fusion must end by this offset, so that its commit precedes a takeover. Above
+# it, that rule would keep a worker shedding whose frames are all on time.
+_DEEP_OVERLOAD_SHARE, _OVERLOAD_PROPOSAL_NS = 0.75, 155 * MILLISECOND_NS
+# A fusion that is too long for that may start until this offset.
+_MIN_FUSION_LIMIT_NS: Final = 80 * MILLISECOND_NS
 # A fusion that seeds its slots first, with its commit, as a multiple of a usual fusion.
 _SEEDING_FACTOR: Final = 3
 # For this long after a peer's failure, a commit waits this much longer than the measured ones.
@@ -67,24 +71,22 @@ _FAILOVER_ONSET_NS, _FAILOVER_MARGIN_NS = _HOLD_NS, 30 * MILLISECOND_NS
 _CLOSE_MARGIN_NS: Final = 25 * MILLISECOND_NS
 # A backlog lasts this long after its latest sign.
 _BACKLOG_HOLD_NS: Final = 2 * DEADLINE_NS
-# Shedding aims at this utilization. It drains a queue above the first lag within the second time.
-_TARGET_UTILIZATION: Final = 0.99
-_TARGET_LAG_NS, _DRAIN_NS = 25 * MILLISECOND_NS, 500 * MILLISECOND_NS
-_MAX_GROWTH: Final = 0.6  # of the queue per unit of time, beyond which a stall is its cause
 # Relative to a result. An error changes only the speed of control.
-_ABSTAIN_COST: Final = 0.5
-# After this many late decisions in a row, even the uploads of shed frames are too much.
-_MAX_LATE_COUNT: Final = 12
-# Per interval, while decisions are on time. Admission refuses the frames that a queue makes late.
-_MAX_SHARE_DECREASE: Final = 0.06
+_ABSTAIN_COST: Final = 0.35
+# After this many late decisions in a row, no frame is fused, and the plans are cut quickly.
+_MAX_LATE_COUNT: Final = 4
 _DEMAND_INTERVAL_COUNT: Final = 4
-# Frames are shed in advance after a shortage in this many of GRANT_HORIZON_FRAMES intervals, or
-# after as many late decisions in a row. A plan acts that late, so it would outlast a briefer one.
+# Plans act frames later, and a queue hides how many frames would fit once it has drained. So their
+# share falls per interval only by this, plus the lag as a share of the next time.
+_MIN_SHARE_DECREASE, _DRAIN_NS = 0.02, SECOND_NS
+_BACKLOG_SHARE_DECREASE: Final = 0.2
+_SHARE_SMOOTHING: Final = 1 / 3
+# Frames are shed in advance after a shortage in this many of GRANT_HORIZON_FRAMES intervals. A
+# plan acts that late, so it would outlast a briefer one.
 _MIN_SHORTAGE_COUNT: Final = 6
 _MIN_SHORTAGE_LAG_NS: Final = 50 * MILLISECOND_NS  # A queue this long counts like a refusal.
+_TARGET_LAG_NS: Final = 20 * MILLISECOND_NS  # A longer queue counts as demand.
 _COMMIT_SAMPLE_COUNT: Final = 5
-# Poles upload for this much more than the recent frame_share, so that it can rise at once.
-_PLAN_HEADROOM: Final = 0.05
 # A peer that has several sectors in common with a busy worker sends at least this often.
 _MAX_MESSAGE_GAP_NS: Final = 50 * MILLISECOND_NS
 
@@ -117,7 +119,7 @@ class WorkerLoad:
         self.meter = WorkMeter(read_runnable_ns, read_cpu_ns)
         self._sample = WorkSample(0.0, 0.0, 0.0)  # of the previous interval
         # Of the recent intervals: the CPU share that they asked for, and their served share.
-        self._demands = deque[tuple[float, float]](maxlen=_DEMAND_INTERVAL_COUNT)
+        self._demands = deque[tuple[float, int, int]](maxlen=_DEMAND_INTERVAL_COUNT)
         self._frame_shares = deque([1.0], GRANT_HORIZON_FRAMES)
         # Of the recent intervals: whether a saturated worker had a queue, or shed a frame.
         self._shortages = deque([False], GRANT_HORIZON_FRAMES)
@@ -128,7 +130,7 @@ class WorkerLoad:
         self._frame_count = self._fused_count = 0  # of this interval's proposals
         self._level_ends_ns = dict.fromkeys(_THRESHOLDS, 0)
         self._late_count = 0  # of consecutive decisions
-        self._lag_sum_ns = self._lag_ns = 0  # of this interval's closes; the previous one's mean
+        self._lag_sum_ns = 0  # of this interval's closes
         self._timer_lags_ns = 0, 0  # at the ends of the last two intervals
         self._has_refusal = False  # A frame of this interval was too late to be fused.
         self._onset_end_ns = 0  # Until then, a new saturation may still deepen.
@@ -230,6 +232,10 @@ class WorkerLoad:
     @property
     def latest_fusion_offset_ns(self) -> int:
         """The offset from capture after which a frame abstains instead of being fused."""
+        if self.planned_share < _DEEP_OVERLOAD_SHARE:
+            fusion_ns = self.meter.fusion_ns
+            offset_ns = max(_OVERLOAD_PROPOSAL_NS - fusion_ns, _MIN_FUSION_LIMIT_NS)
+            return min(offset_ns, _LATEST_DECISION_NS - fusion_ns - self.commit_ns)
         if self.is_shedding or self._is_shortage_lasting:
             duration_ns = self.meter.slow_fusion_ns + self.commit_ns
         else:  # A brief stall says little about the next fusion and commit.
@@ -239,10 +245,7 @@ class WorkerLoad:
             duration_ns += self.meter.timer_lag_ns  # The frames behind would be later still.
         if self.has_failover_queues and self._has_new_failure():
             duration_ns += _FAILOVER_MARGIN_NS
-        offset_ns = min(_LATEST_DECISION_NS - duration_ns, _LATEST_FUSION_NS)
-        if self.frame_share < _DEEP_OVERLOAD_SHARE:
-            return min(offset_ns, max(LATEST_TAKEOVER_NS - duration_ns, _MIN_FUSION_LIMIT_NS))
-        return offset_ns
+        return min(_LATEST_DECISION_NS - duration_ns, _LATEST_FUSION_NS)
 
     @property
     def latest_seeding_offset_ns(self) -> int:
@@ -286,6 +289,15 @@ class WorkerLoad:
         """Return whether node has been silent for no longer than a stall lasts."""
         return now_ns < self.find_failure_ns(node) + FRAME_PERIOD_NS
 
+    def has_silent_peer(self, now_ns: int) -> bool:
+        """Return whether a peer that sends in every frame period has just fallen silent."""
+        return any(
+            self._message_gaps_ns[node] < FRAME_PERIOD_NS
+            and max(self._message_gaps_ns[node], _MAX_MESSAGE_GAP_NS) < now_ns - time_ns
+            and now_ns - time_ns < LATEST_PROPOSAL_NS
+            for node, time_ns in self._message_times_ns.items()
+        )
+
     def find_failure_ns(self, node: int) -> int:
         """Return the time from which node has probably failed, unless it sends another message."""
         if node not in self._message_times_ns:
@@ -314,6 +326,8 @@ class WorkerLoad:
 
     def record_proposal(self, is_fused: bool, age_ns: int, lag_ns: int) -> None:
         """Record a frame that closes age_ns after its capture, and lag_ns after it was due."""
+        if self._is_delayed_by_pause(self.meter.interval_start_ns, age_ns):
+            return
         self._frame_count += 1
         self._fused_count += is_fused
         self._lag_sum_ns += lag_ns
@@ -328,14 +342,28 @@ class WorkerLoad:
             self.commit_ns = max(commit_ns, self.commit_ns * 7 // 8)
             self._commits_ns.append(commit_ns)
             self._slow_commit_ns = sorted(self._commits_ns)[-2]
+        if self._is_delayed_by_pause(now_ns, age_ns):
+            return
         if age_ns > DEADLINE_NS:
             self._backlog_end_ns = self.meter.interval_start_ns + _BACKLOG_HOLD_NS
         self._late_count = (self._late_count + 1) * (age_ns > DEADLINE_NS)
+
+    def record_backlog(self, now_ns: int, age_ns: int) -> None:
+        """Shed all frames, since one of age_ns starts a backlog. That yields no decisions."""
+        if self._is_delayed_by_pause(now_ns, age_ns):
+            return
+        self.frame_share = self.planned_share = 0.0
+        self._frame_shares.append(0.0)
+        self.level = LoadLevel.OVERLOADED
 
     def record_takeover(self, now_ns: int) -> None:
         """Shed for the load of a failover before it arrives, since plans act only frames later."""
         if not self.is_busy:
             self._update_level(now_ns, _FAILOVER_FACTOR * self.utilization)
+
+    def _is_delayed_by_pause(self, now_ns: int, age_ns: int) -> bool:
+        """Return whether a frame of age_ns could have been planned only after a pause had ended."""
+        return now_ns - age_ns < self.meter.pause_end_ns + PLAN_LEAD_FRAMES * FRAME_PERIOD_NS
 
     def _has_new_failure(self) -> bool:
         """Return whether one peer has just fallen silent, while another keeps sending."""
@@ -347,7 +375,11 @@ class WorkerLoad:
 
     def _finish_interval(self, now_ns: int) -> None:
         # Each signal must last for two intervals, since a single stall shows in only one.
+        has_pause = self.meter.pause_end_ns > self.meter.interval_start_ns > 0
         previous, sample = self._sample, self.meter.finish_interval(now_ns)
+        if has_pause:  # A pause is no load.
+            self.meter.timer_lag_ns = 0
+            return
         self._sample, sustained = sample, WorkSample._make(map(min, previous, sample))
         self.utilization += _SMOOTHING * (sample.utilization - self.utilization)
         self._update_steal(now_ns, sample, sustained)
@@ -387,42 +419,44 @@ class WorkerLoad:
 
         Time and served frames are both measured, so the delay of plans causes no overshoot.
         """
-        share = served_share = self.frame_share
-        if self._frame_count:
-            served_share = self._fused_count / self._frame_count
-        # The demand exceeds the utilization while the queue grows.
-        lag_ns = self._lag_sum_ns // self._frame_count if self._frame_count else self._lag_ns
-        growth, self._lag_ns = min((lag_ns - self._lag_ns) / FRAME_PERIOD_NS, _MAX_GROWTH), lag_ns
-        demand = max(sample.utilization, sample.runnable_share) + max(growth, -_MAX_GROWTH)
-        if share == 1 and self.meter.interval_start_ns < self._onset_end_ns:
+        is_reduced = self._frame_shares[-1] < 1
+        if not is_reduced and self.meter.interval_start_ns < self._onset_end_ns:
             self._demands.clear()  # The earlier intervals had less work.
-        self._demands.append((demand, served_share))
+        demand = max(sample.utilization, sample.runnable_share)
+        self._demands.append((demand, self._frame_count, self._fused_count))
         lasting_demand = max(sustained.utilization, sustained.runnable_share)
         is_saturated = lasting_demand > _THRESHOLDS[LoadLevel.SATURATED]
-        has_queue = self._has_refusal or lag_ns > _MIN_SHORTAGE_LAG_NS
+        lag_ns = self._lag_sum_ns // max(self._frame_count, 1)
+        has_queue = lag_ns > _MIN_SHORTAGE_LAG_NS
+        has_shortage = (is_saturated and has_queue) or (self.is_short_of_time and self._has_refusal)
         self._refusals.append(self._has_refusal)
-        self._shortages.append(share < 1 or (is_saturated and has_queue))
-        shortage_count = max(sum(self._shortages), self._late_count)
-        self._is_shortage_lasting = shortage_count >= _MIN_SHORTAGE_COUNT
-        may_start = self._is_shortage_lasting or self.is_shedding
-        if share < 1 or (may_start and is_saturated and self._has_refusal):
-            demand, served_share = map(fmean, zip(*self._demands, strict=True))
-            capacity = _TARGET_UTILIZATION - max(self._lag_ns - _TARGET_LAG_NS, 0) / _DRAIN_NS
-            cost = _ABSTAIN_COST + (1 - _ABSTAIN_COST) * served_share
-            share = (cost * capacity / max(demand, 0.1) - _ABSTAIN_COST) / (1 - _ABSTAIN_COST)
-        if self.is_shedding and not self.is_backlogged:
-            share = max(share, self.frame_share - _MAX_SHARE_DECREASE)
-        self.frame_share = min(max(share, 0.0), 1.0)
-        if self._late_count > _MAX_LATE_COUNT and not self.frame_share:
-            self._frame_shares.clear()
-            self.planned_share = 0.0
-        else:
-            recent_shares = [*self._frame_shares, self.frame_share]
-            usual_share = max(fmean(recent_shares), min(recent_shares[-2:]))
-            self.planned_share = min(usual_share + _PLAN_HEADROOM, 1.0)
-        self._frame_shares.append(self.frame_share)
+        self._shortages.append(is_reduced or has_shortage)
+        self._is_shortage_lasting = sum(self._shortages) >= _MIN_SHORTAGE_COUNT
+        has_backlog = self._late_count >= _MAX_LATE_COUNT and (has_shortage or self.is_shedding)
+        is_failover = self.is_shedding and self._has_new_failure()
+        if has_backlog or (is_failover and self.has_silent_peer(self.meter.interval_start_ns)):
+            self.frame_share = 0.0
+            self.planned_share = max(self.planned_share - _BACKLOG_SHARE_DECREASE, 0.0)
+        elif self.is_shedding or (self._is_shortage_lasting and has_shortage and self._has_refusal):
+            share = self._estimate_share(lag_ns)
+            change = share - self.planned_share
+            change = max(change * _SHARE_SMOOTHING, -_MIN_SHARE_DECREASE - lag_ns / _DRAIN_NS)
+            self.planned_share = 1.0 if share == 1 else self.planned_share + change
+            self.frame_share = max(share, self.planned_share)
+        self._frame_shares.append(self.planned_share)
         self._frame_count = self._fused_count = self._lag_sum_ns = 0
         self._has_refusal = False
+
+    def _estimate_share(self, lag_ns: int) -> float:
+        """Return the share of the frames that were fused, plus those that the idle time allows."""
+        demand, frame_count, fused_count = map(fmean, zip(*self._demands, strict=True))
+        served_share = fused_count / frame_count if frame_count else self.planned_share
+        demand += 2 * max(lag_ns - _TARGET_LAG_NS, 0) / _DRAIN_NS
+        cost = _ABSTAIN_COST + (1 - _ABSTAIN_COST) * served_share
+        fusion_demand = frame_count * self.meter.undisturbed_fusion_ns / FRAME_PERIOD_NS
+        # The utilization that fusing all frames instead of none would add.
+        slope = max(demand * (1 - _ABSTAIN_COST) / cost, fusion_demand, 0.01)
+        return min(max(served_share + (1 - demand) / slope, 0.0), 1.0)
 
     def _update_level(self, now_ns: int, utilization: float) -> None:
         previous, self.level = self.level, LoadLevel.NORMAL

@@ -88,9 +88,9 @@ class EpochLog:
             self.learn_epochs([epoch])
         if not epochs.is_stale(span):
             return
-        self._pause_votes(span.start)
-        assumed = epochs.find_assumed_epoch(span, span.start)
-        if assumed and assumed is not epochs.get_epoch(span.start):
+        self._pause_votes(frame := span.stop - 1)
+        assumed = epochs.find_assumed_epoch(span, frame)
+        if assumed and assumed is not epochs.get_epoch(frame):
             previous = [item for item in epochs.items if item.first_frame <= assumed.first_frame]
             epochs.mark_missed_epochs(previous, span.stop)
 

@@ -71,7 +71,7 @@ class EpochList:
 
     def is_stale(self, span: Span) -> bool:
         """Return whether the proposer of span lacked an epoch on which its value depends."""
-        value, frame = span.value, span.start
+        value, frame = span.value, span.stop - 1
         return not (
             value.revision in (0, self.get_revision(frame))
             and value.plan_revision in (0, self.get_plan_revision(frame))

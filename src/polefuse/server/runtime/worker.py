@@ -385,7 +385,9 @@ class _Worker:
             self._publish_group_clock()
             if self._links.is_peer_missing:
                 self._record_sole_peers()
-        self._reporter.refresh_status(self._check_count)
+        self._reporter.refresh_status(self._check_count, self._worker_load.is_short_of_time)
+        # A disk thread wakes at this interval of wall time, also while the loop waits for its core.
+        sys.setswitchinterval(_SWITCH_INTERVAL_S * self._worker_load.meter.slowdown)
 
     def _record_sole_peers(self) -> None:
         """A second process of such a peer could serve with the third member at the same time."""

@@ -67,10 +67,10 @@ class StatusReporter:
         self._request_descriptor = exchange.request_descriptors[links.local.worker]
         asyncio.get_running_loop().add_reader(self._request_descriptor, self._answer_request)
 
-    def refresh_status(self, check_count: int) -> None:
+    def refresh_status(self, check_count: int, is_saturated: bool) -> None:
         """Log and publish changes. A steady status is costly and seldom read, so it is not."""
-        # An overloaded worker is not ready either, and can least afford a report.
         is_checked = not self._is_ready or check_count % _CHECKS_PER_SECOND == 0
+        is_checked &= not is_saturated  # Its status changes often, and it can least afford that.
         if (
             self.configuration is not self._published_configuration
             or check_count % _CHECKS_PER_REPORT == 0

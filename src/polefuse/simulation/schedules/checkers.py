@@ -54,7 +54,7 @@ def check_agreement(trace: Trace) -> Iterator[str]:
     first_deliveries = index_first_deliveries(trace)
     for delivery in trace.deliveries:
         first = first_deliveries[delivery.decision.frame]
-        # A value for a range of frames names neither an owner nor a revision.
+        # A value for a range of past frames names neither an owner nor a revision.
         has_other_revision = delivery.decision.next_owner and delivery.revision != first.revision
         if delivery.decision != first.decision or has_other_revision:
             yield f"{delivery} differs from {first}"

@@ -17,8 +17,8 @@ from polefuse.replication.interface import (
     ReadAnswer,
     ReplicaStatus,
 )
-from polefuse.replication.limits import GRANT_HORIZON_FRAMES
-from polefuse.replication.load.worker_load import WorkerLoad
+from polefuse.replication.limits import EARLIEST_VOTE_NS, GRANT_HORIZON_FRAMES
+from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
 from polefuse.replication.replica import Replica
 from polefuse.simulation.schedules.environment import Environment, ObservedDisk, ProcessKilledError
 from polefuse.simulation.schedules.schedule import FaultKind, draw_duration_ns
@@ -38,6 +38,7 @@ from polefuse.storage.values import EpochSettings, Owner
 _EARLIEST_CLOSE_NS: Final = 40 * MILLISECOND_NS
 _FUSION_RANGE_MS: Final = (2, 20)
 _FSYNC_RANGE_MS: Final = (0.3, 5)
+_SHED_SHARE: Final = 0.8  # of the frames of a saturated worker
 _REREAD_PROBABILITY: Final = 0.1
 _MAX_REREAD_AGE_FRAMES: Final = 100
 
@@ -73,6 +74,8 @@ class NodeProcess:
         identity = Owner(node, environment.rng.getrandbits(63))
         self.worker_load = WorkerLoad()
         self.worker_load.utilization = environment.trace.schedule.utilization
+        if environment.trace.schedule.is_saturated:
+            self.worker_load.level = LoadLevel.SATURATED
         self.replica = Replica(
             identity, 0, FIRST_FRAME, target, self._read_clocks(), self.worker_load
         )
@@ -238,6 +241,8 @@ class NodeProcess:
         environment = self._environment
         origin_ns = self._monotonic_origin_ns + self.replica.clock_offset_ns
         close_ns = request.frame * FRAME_PERIOD_NS + self._draw_close_offset_ns(request.frame)
+        if environment.trace.schedule.is_saturated and environment.rng.random() < _SHED_SHARE:
+            close_ns = request.frame * FRAME_PERIOD_NS + EARLIEST_VOTE_NS
         close_ns = max(close_ns - origin_ns, environment.now_ns)
         proposal_ns = close_ns + draw_duration_ns(environment.rng, *_FUSION_RANGE_MS)
         environment.call_at(proposal_ns, self.deliver_input, self._propose_frame, request)

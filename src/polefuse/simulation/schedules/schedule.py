@@ -17,6 +17,7 @@ _DISTANT_SHARE: Final = 0.25
 # A failover would make such a worker busy, and its voters send receipts.
 BUSY_UTILIZATION: Final = 0.6
 _BUSY_SHARE: Final = 0.25
+_SATURATED_SHARE: Final = 0.2
 _UNLIMITED_RETENTION_FRAMES: Final = 10**9
 
 
@@ -82,6 +83,7 @@ class Schedule:
     link_delay_ns: int = 0  # added to every message
     input_cost_ns: int = 0  # of each input to a replica, on one core that all nodes share
     utilization: float = 0.0  # of every worker, by which its replica judges its load
+    is_saturated: bool = False  # Workers then shed frames early, and decide backlogs in ranges.
     outcome_bytes: int = 0  # the size to which outcomes are padded
     retention_frames: int = _UNLIMITED_RETENTION_FRAMES
 
@@ -103,11 +105,13 @@ def draw_duration_ns(rng: Random, shortest_ms: float, longest_ms: float) -> int:
 
 
 def draw_distance(schedule: Schedule) -> Schedule:
-    """Return schedule. Of those with several faults, 25% get distant nodes, and 25% busy ones."""
+    """Return schedule. Those with several faults may get distant, busy or saturated nodes."""
     if schedule.is_single_fault:
         return schedule
     if Random(f"load {schedule.seed}").random() < _BUSY_SHARE:
         schedule = replace(schedule, utilization=BUSY_UTILIZATION)
+    if Random(f"saturation {schedule.seed}").random() < _SATURATED_SHARE:
+        schedule = replace(schedule, is_saturated=True)
     is_distant = Random(f"distance {schedule.seed}").random() < _DISTANT_SHARE
     return replace(schedule, link_delay_ns=DISTANT_LINK_DELAY_NS) if is_distant else schedule
 

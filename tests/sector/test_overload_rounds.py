@@ -1,0 +1,78 @@
+"""The rounds of saturated workers: early abstains, backlogs and faults."""
+
+import itertools
+
+import pytest
+
+from benchmarks.overload_schedules import Case, count_outcomes
+from polefuse.constants import DEADLINE_NS
+from polefuse.replication.interface import ReadStatus
+from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
+from polefuse.replication.messages import Prepare
+from polefuse.replication.outbox import Outbox
+from polefuse.results.tables import AbstainReason
+from tests.support.sector.shedding import run_at_frame_share
+from tests.support.sector_cluster import start_cluster
+
+
+def record_messages(monkeypatch, cluster, kind):
+    """Return a list that gets the time and each later message of kind."""
+    sent, send_message = [], Outbox.send_message
+
+    def record_message(outbox, nodes, message, is_bulk=False):
+        if isinstance(message, kind):
+            sent.append((cluster.now_ns, message))
+        send_message(outbox, nodes, message, is_bulk)
+
+    monkeypatch.setattr(Outbox, "send_message", record_message)
+    return sent
+
+
+def test_replica_that_has_missed_an_early_abstain_does_not_serve_it_from_a_peer():
+    cluster = start_cluster()
+    run_at_frame_share(cluster, 0, 15)
+    for _ in range(40):
+        cluster.run_frames(0.1)
+        if (frame := cluster.get_status().replica.newest_decided_frame) > cluster.frame:
+            break
+    assert frame > cluster.frame
+    node = cluster.settings.members[2]
+    cluster.start_replica(node, disk=cluster.disks[node])
+    cluster.run_frames(0.2)
+    cluster.replicas[node]._replica._fence.observe_frame(frame)  # as if it had voted
+    statuses = {answer.status for answer in cluster.read_frames([frame])}
+    assert statuses == {ReadStatus.NOT_YET}
+
+
+def test_saturated_members_decide_a_backlog_in_one_round(monkeypatch):
+    cluster = start_cluster()
+    monkeypatch.setattr(WorkerLoad, "_update_level", lambda *_: None)
+    for load in cluster.worker_loads.values():
+        load.level = LoadLevel.SATURATED
+    cluster.cut_links = set(itertools.permutations(range(3), 2))
+    cluster.run_frames(25)
+    cluster.cut_links, first_frame = set(), cluster.frame
+    prepares = record_messages(monkeypatch, cluster, Prepare)
+    outcomes = cluster.run_frames(40)
+    # No member has heard from another yet, so two may start such a round.
+    stops = [item.stop for item in {item for _, item in prepares} if item.start <= first_frame + 5]
+    live_stops = [stop for stop in stops if stop > first_frame]
+    assert 0 < len(live_stops) <= 2
+    frames = range(max(live_stops), cluster.frame - 2)
+    assert max(cluster.latencies_ns[frame] for frame in frames) < DEADLINE_NS
+    assert not outcomes[-1].abstain_reasons.any()
+
+
+@pytest.mark.parametrize("table", ["measured", "large"])
+def test_overload_is_on_time_after_its_first_second_and_ends_within_two(table):
+    """Before, about 4% of these frames were late."""
+    counts = count_outcomes(Case(table, demand=1.5, has_fault=False), seed=1)
+    assert counts["overloaded_frames", "late"] <= 1 and counts["outage"] == 0
+    assert counts["overloaded_frames", AbstainReason.NONE] > counts["overloaded_frames"] / 4
+    assert counts["recovered_frames", AbstainReason.NONE] > 0.9 * counts["recovered_frames"]
+
+
+def test_node_fault_during_an_overload_delays_only_the_frames_in_flight():
+    """Before, about 20 frames were late."""
+    counts = count_outcomes(Case("measured", demand=1.3, has_fault=True), seed=1)
+    assert counts["fault_frames", "late"] <= 5
