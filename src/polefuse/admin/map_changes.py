@@ -48,6 +48,7 @@ def change_map(
         connection.require_quorum(view)
         transfers = MapTransfers(connection.directory, connection.client, site, view.statuses)
         hashes, current = {} if replaces_all else dict(site.map_hashes), {}
+        contents = {}
         for sector, replaced in _group_by_sector(site, arrays).items():
             previous = transfers.load_arrays(sector, hashes.pop(sector, None))
             for key, array in replaced.items() if not replaces_all else ():
@@ -62,9 +63,10 @@ def change_map(
                 key: item for key, item in (previous | replaced).items() if item != NO_FEATURES
             }
             if merged:
-                hashes[sector] = compute_map_hash(content := encode_sector_map(merged))
+                content = contents[sector] = encode_sector_map(merged)
+                hashes[sector] = compute_map_hash(content)
                 save_content(content)
-                transfers.upload_content(sector, content)
+        transfers.upload_contents(contents)
         target = replace(site, map_hashes=tuple(sorted(hashes.items())))
         if replaces_all and site.map_hashes not in (initial_hashes, target.map_hashes):
             raise StaleMapError("the map has changed meanwhile, so nothing was changed")

@@ -1,7 +1,9 @@
 """Copies the files of the sectors' maps between a site directory and the nodes."""
 
 import contextlib
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import Final
 
 from polefuse.admin.cluster_client import ClusterClient, ClusterError
 from polefuse.config.site import Node, Site
@@ -14,6 +16,9 @@ from polefuse.maps.documents import (
     read_sector_map,
     save_sector_map,
 )
+
+# Each upload waits for three servers, which answer slowly at peak. A city has hundreds of them.
+_CONCURRENT_UPLOAD_COUNT: Final = 8
 
 
 def _order_nodes(site: Site, sector: int, nodes: Iterable[Node]) -> list[Node]:
@@ -60,6 +65,11 @@ class MapTransfers:
             f"fewer than two nodes saved the map ({error or 'too few run'}); nothing was changed"
         )
 
+    def upload_contents(self, contents: Mapping[int, bytes]) -> None:
+        """Like upload_content, for each of contents, which is by sector ID."""
+        with ThreadPoolExecutor(_CONCURRENT_UPLOAD_COUNT) as executor:
+            list(executor.map(self.upload_content, contents, contents.values()))
+
     def save_content(self, content: bytes) -> None:
         """Write content to the directory."""
         try:
@@ -69,13 +79,15 @@ class MapTransfers:
 
     def upload_new_maps(self, current: Site) -> None:
         """Let the nodes hold each map that the site names and current does not."""
+        contents = {}
         for sector, map_hash in sorted(set(self._site.map_hashes) - set(current.map_hashes)):
             if (content := self.find_content(sector, map_hash)) is None:
                 raise InputError(
                     f"map_hashes names {map_hash}, which neither this directory nor a running node "
                     "has; use `polefuse map set`"
                 )
-            self.upload_content(sector, content)
+            contents[sector] = content
+        self.upload_contents(contents)
 
     def upload_saved_maps(self) -> None:
         """Send the directory's maps, since restored nodes may hold only earlier ones."""
