@@ -321,3 +321,7 @@ difference from the runs at `8e5d2e8b` is not the code's gain alone. All three r
 At 300, a flapping partition and a power loss made most of the late frames, by at most 35 ms. At 400, one pause made half of them. At 500, most faults made some frames late, with almost no steal.
 That is a shortage of CPU time: three servers that are two thirds busy leave two survivors nothing. About 0.3 of each server's 1.3 busy cores is the tunnel. So 500 needs about a third less work per result,
 from the [CPU time](frame-path-budget.md) and the [packets](packets.md) together. We did not repeat the run of 200, in which release 0.3.0 had no late result.
+
+## Three 2-core servers with the rule of two proofs
+
+Question: after that rule and the work on overload and slow survivors, do three 2-core servers hold 500 intersections through the 46 faults, and if not, how many? Only separate machines have the cost of packets at an MTU of 1,500, and real power losses.
