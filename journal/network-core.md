@@ -1,4 +1,42 @@
 # The core that handles the network
 
-**Problem.** At 13,500 intersections, [one worker index had 89% of the shed results](where-the-time-goes.md#with-the-rule-of-two-proofs), while the servers were a quarter idle. Each VM receives its packets on one core and sends them on another,
-as a network card with one queue does. Worker 6 of every server was pinned to the first of those, and 90% of the shards have one worker index on all three servers. Role balancing cannot help a shard whose replicas are all slow.
+**Problem.** At 13,500 intersections, [one worker index had 89% of the shed results](where-the-time-goes.md#with-the-rule-of-two-proofs), while the servers were a quarter idle. Each VM receives its packets on core 6 and sends them on core 7,
+as with a network card that has one queue. Worker 6 of every server was pinned to core 6, and 90% of the shards have one worker index on all three servers. Role balancing cannot help a shard whose replicas are all slow.
+
+| Option | Outcome |
+|---|---|
+| Place a shard's replicas on different worker indices | Not built. Equal indices save connections and packets, and existing sites would have to copy history. |
+| Do not pin | The wait for a core evens out, at the higher level: 20 ms on every core, against 10 ms on six cores and 18 on two. That is one pair of runs with similar steal, the third and fourth below. |
+| Leave the network's cores without a worker | Not tried. It gives up a quarter of these servers, and the node cannot know which cores they are. `--cores` allows it. |
+| **Start each zone's workers at another core: 0, 2 and 5 of eight** | Chosen. It changes no placement and no message. At most one replica of a shard is then on either core. |
+
+## A sixth of the site
+
+Two groups of three 8-core VMs played 2,250 intersections for 65 s on `3e5e9179`, with one server paused for 25 s. We had planned six runs each, and stopped after four, because steal decided every outcome.
+The network's cores also had only 9 points more system time here. The first run of each group is missing from the table, since two of its five load machines had not started in time.
+
+| Group, cores | Steal of the survivors during the pause | Late, of 1.46 million | Shed | Load machines that lagged | Highest lag at p99 |
+|---|--:|--:|--:|--:|--:|
+| 1, another per zone | 8, 21% | 4,200 | 7,732 | 0 | 36 ms |
+| 2, another per zone | 5, 32% | 22,700 | 18,645 | 2 | 56 ms |
+| 1, not pinned | 4, 1% | 1,400 | 952 | 1 | 96 ms |
+| 1, equal | 2, 1% | 0 | 100 | 0 | 18 ms |
+| 2, equal | 55, 17% | 89,050 | 171,272 | 2 | 74 ms |
+| 2, not pinned | 7, 49% | 46,875 | 171,656 | 1 | 64 ms |
+
+## Full size
+
+Totals cannot be compared between such runs, but the cores within one run can. The rows count the shards whose servers had little steal, and all runs are invalid.
+
+| Run | Share of core 6: of the frames fused | Of the shed results | Wait for that core, and for cores 0 to 5 |
+|---|--:|--:|--:|
+| Equal cores, `3e5e9179`, 192 s, all servers | 11% | 89% | 53, 13 ms |
+| Equal cores, 30 s with a zone paused | 12% | 44% | 37, 12 ms |
+| Another per zone, the same VMs and fault | 9% | 34% | 40, 12 ms |
+| Another per zone, the same VMs, 210 s without a fault | 4% | 11% | 47, 17 ms |
+
+The core is as slow as before, but role balancing now moves primaries off it. That takes longer than the 30 s of the two middle rows, which do not show a gain.
+
+**Cost.** Three times as many shards have one replica on that core, whose votes are slower. We did not measure that apart.
+
+**Test.** `tests/server/test_cores.py`.
