@@ -44,6 +44,16 @@ The healthy standby had taken on its work, and two late relays had excluded it a
 
 The flag was our first guess: we thought that a relieved worker no longer noticed its steal. It does.
 
+On real processes, `benchmarks/slow_survivor.py --intersections 150 --stolen 0.7` alternated with `3e5e9179` on seeds 555301 to 555303. All six runs were valid, and none shed a frame. The new version has shards of three, and other speed-ups.
+
+| | Late, of 27,000 | Slowest in the second of the kill, ms | Cores of the slow survivor | Of the healthy one |
+|---|---|---|---|---|
+| `3e5e9179` | 0, 0, 0 | 190, 192, 220 | 0.10, 0.11, 0.13 | 0.39, 0.39, 0.43 |
+| Now | 0, 0, 75 | 189, 215, 255 | 0.07, 0.06, 0.08 | 0.32, 0.26, 0.33 |
+
+The 75 are one frame of one shard. So these runs show a cheaper survivor, but no earlier takeover. One valid run with 225 intersections and 60% had nothing late; the generator lagged in five other runs of that size and above.
+The slow survivor of that run took 54 µs per result, and the healthy one 194. It fused, relayed and rendered nothing. Its largest items were the event loop with 14 µs, peer messages with 9, and the disk threads with 7.
+
 ## Slow disks
 
 With every write taking 25 ms, a commit of two members took two writes in turn. An idle worker whose last frames all took over 30 ms now asks for a receipt, as a busy one does, and its takeovers start half a frame's work earlier.
@@ -71,3 +81,18 @@ The earlier close was dropped. It closes at about 50 ms, so every frame of a rad
   It also owns a third of the frames and is the standby of a third, for at least the three frames that are already planned. That is about 100 ms of work, or 330 ms of its time, before any rule can act.
 - **With a member down, the slow one must take two turns** in each commit that it proposes, and one or two in any other. No protocol with two proofs needs fewer.
 - **A takeover on slow disks takes three writes in turn:** the third member's promise, the standby's own, and the votes. From a close at 115 ms, that does not fit with writes of 25 ms.
+
+## Other late results
+
+These are the other causes that real servers had shown (K57, K61), each as a controlled fault in virtual time, with 12 seeds and two intersections. Half of the seeds had a quarter of the time in radio spikes.
+
+| Fault | Round trip, ms | Late frames | Slowest, ms |
+|---|--:|--:|--:|
+| One node's messages take 110 ms more, for each of the three | 0 | 0 | 174 |
+| The same for the standby | 10 | 0 | 164 |
+| A node is killed, with 1% loss between all | 10 and 60 | 0 | 196 and 230 |
+| 30% loss begins, at one node or at all | 10 | 0 | 175 |
+| An intersection is added with a node down | 10 | 0 | 196 |
+
+The first three rows were measured before the changes of this entry, so earlier work had fixed them. `test_member_whose_messages_take_110_ms_makes_nothing_late` now covers the first.
+A deaf primary among workers that were up to 80% busy had no late frame or abstain in 12 runs. None of these was repeated on busy real servers, where queues add to each of them.
