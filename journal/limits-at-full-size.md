@@ -14,7 +14,7 @@ It is no longer quadratic, since [it evaluates workers as arrays](load-balancing
 
 ## Operations at 13,500 intersections
 
-They ran during 220 s of `benchmarks/new_york.toml` on 18 VMs, shortly after `859e440a`'s change of cores. The servers had 13% steal on average and 63% at worst. We stopped the final reread, so the run has no report, and its load generator's lag is unknown.
+They ran during 220 s of `benchmarks/new_york.toml` on 18 VMs, shortly after `89566562`'s change of cores. The servers had 13% steal on average and 63% at worst. We stopped the final reread, so the run has no report, and its load generator's lag is unknown.
 By the traces, 0.5% of the frames were late and 1.3% shed. Steal hides what each operation contributed to that.
 
 | Operation | Measured |
