@@ -129,6 +129,7 @@ def measure_machine(path: Path, first_s: float, last_s: float) -> dict[str, floa
         return scale * sum(new.get(name, 0) - old.get(name, 0) for name in names)
 
     packet_count = max(count - first["packets"][name] for name, count in last["packets"].items())
+    stalls_s = [stall_s for sample in samples for *_, stall_s in sample["stalls"]]
     idle = get_core_shares("idle", "iowait")
     return {
         "Computing": get_process_share("polefuse_user"),
@@ -138,6 +139,8 @@ def measure_machine(path: Path, first_s: float, last_s: float) -> dict[str, floa
         "Disk wait": get_core_shares("iowait").sum(),
         "Idle": get_core_shares("idle").sum(),
         "Busiest core": 100 - idle.min() * len(idle),
+        "Most system time of a core": len(idle) * get_core_shares("system", "softirq").max(),
+        "Longest stall, ms": 1000 * max(stalls_s, default=0.0),
         "Runnable": get_process_share("polefuse_run_queue"),
         "kPackets/s": packet_count / duration_s / 1000,
     }
