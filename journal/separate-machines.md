@@ -325,3 +325,17 @@ from the [CPU time](frame-path-budget.md) and the [packets](packets.md) together
 ## Three 2-core servers with the rule of two proofs
 
 Question: after that rule and the work on overload and slow survivors, do three 2-core servers hold 500 intersections through the 46 faults, and if not, how many? Only separate machines have the cost of packets at an MTU of 1,500, and real power losses.
+
+The three loads ran at once on `0bab10cd` with seed 46301, on the first nine Zen 5 VMs that we got. Each had two 8-core load machines, with the batched generator and shared streams, which were a quarter busy. **All three runs are valid.** Nothing was lost, differed or exceeded a budget.
+A first attempt never began, because we started the load too late. After a power loss these VMs return at once, so peers get resets rather than silence.
+
+| Intersections | Late or missing | `overload` and `failover` abstains | Median and slowest, ms | Mean steal of the three servers | Idle | Highest lag of the poles at p99 | CPU time per result |
+|---|--:|--:|--:|---|--:|--:|--:|
+| 300 | 0 of 1.44 million | 75 | 73, 242 | 3, 2, 11% | 56% | 30 ms | 0.44 ms |
+| 400 | 300 of 1.92 million | 650 | 70, 278 | 0, 6, 4% | 48% | 15 ms | 0.43 ms |
+| 500 | 21,782 of 2.4 million | 123,927 | 93, 575 | 11, 3, 6% | 29% | 27 ms | 0.49 ms |
+
+At 400, all late results came in two faults, in each of which a survivor had a second with 32 or 42% steal. At 500, 30 of the 46 faults made some late, and most of all a slow disk or a delay.
+
+**What stands in the way of 500** is CPU time. The three servers were 71% busy on average, which is 4.3 cores, and two survivors have 4. polefuse took 2.5 of them, the tunnel and other programs 1.3, and steal 0.4.
+The load of 300, which held, took 2.6 in all. So 500 needs about 0.3 ms per result, and two fifths fewer packets.
