@@ -15,4 +15,16 @@ Any change of a plan moves one replay's accuracy by up to 5 points at the smalle
 
 The chosen one changes only the plans that broke the floor. Both options lost 1.3 to 1.5 points at 0.12 Mbit/s and gained as much at 0.10, which we take for noise.
 
+A new owner knows no earlier grants, so it would have opened two poles everywhere and spent its first frame on headers. It opens one, as before. The window across a takeover can therefore still be short.
+
+**Two tests of one seed each failed after the change,** and we compared both versions on more seeds before replacing them.
+
+| | Before | After |
+|---|---|---|
+| Abstains of 1,500 at 0.25 Mbit/s, seeds 9001 to 9012, and 1 to 8 | 88 and 39 in all; 2 to 17 per seed | 87 and 42; 2 to 18 |
+| Seeds that exceed the test's limit of 7, of those 20 | 7 | 5 |
+| Poles turned by 15° that are reported within a second, on those seeds | 83% | 83% |
+
+In 6 of the 60 calibration runs before the change, and 5 after it, a healthy pole was reported for a while or a moved one was not reported at the end.
+
 **Test.** `tests/planner/test_grant_floor.py`, which was an expected failure.

@@ -315,3 +315,10 @@ The fixes of [crosswalks and rankings](bug-crosswalks-and-buildings.md) and of [
 - The model of `SharedWorkers` divides its fusion step of 40% into 15, 14 and 11%, as the code now does. `test_inputs_between_the_steps_of_a_fusion_change_no_outcome` expects six yields per frame instead of four.
 - `test_radio_spike_beside_a_slow_quorum_is_on_time_and_keeps_the_owner` needs commits of 140 ms. Its two writes now overlap, so each takes 140 ms instead of 70. Its assertions are unchanged.
 - `test_default_size_follows_workers_and_poles` expects shards of three sectors.
+
+[The floor's second pole](bug-floor-gives-one-grant.md) changed these. Each was one random draw, which the earlier source also fails on other seeds.
+
+- `test_small_budget_causes_only_rare_abstains_…` pools seeds 1 to 8, of which the first is its old one. The limit is still 7 of 1,500.
+- `test_moved_poles_are_reported_at_a_small_budget` takes its share over seeds 21 to 24, with the same limit. Its exact assertions still apply to seed 21.
+
+`test_site_whose_clocks_were_ahead_…` also sets the archiver's clock, which [the rule for clocks behind](bug-clocks-behind-supersede-archive.md) reads. A tester model compared the changed tests since 3e5e9179, up to 2eab87ed, and found none weaker.

@@ -23,8 +23,10 @@ def tabulate_abstains(tables):
 
 def test_small_budget_causes_only_rare_abstains_that_are_shorter_than_the_fail_safe_time(tmp_path):
     document = {"duration_s": 6, "site": {"intersections": 25, "budget_mbit_s": 0.25}}
-    is_abstain = tabulate_abstains(record_tables(document, tmp_path))
-    assert is_abstain.sum() <= 7  # of 1,500, as in release 0.3.0
+    seeds = range(1, 9)  # One seed has 2 to 17 abstains, which any change of a plan redraws.
+    runs = (record_tables(document | {"seed": seed}, tmp_path / str(seed)) for seed in seeds)
+    is_abstain = np.concatenate([*map(tabulate_abstains, runs)])
+    assert is_abstain.sum() <= 7 * len(seeds)  # of 1,500 each, as in release 0.3.0
     assert not np.lib.stride_tricks.sliding_window_view(is_abstain, 5, axis=1).all(axis=2).any()
 
 

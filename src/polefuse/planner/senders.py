@@ -81,6 +81,11 @@ def build_senders(
             if 0 < frame - granted_frame < EVIDENCE_WINDOW_FRAMES and sender["is_trusted"]:
                 demands[row]["missing_count"] = max(demands[row]["missing_count"] - 1, 0)
                 demands[row]["presence_value"] *= 1 - arrival_probabilities[pole]
+    # A longer gap means a new owner or too small a budget. Two uploads per intersection would then
+    # spend the frame on headers.
+    for demand in demands:
+        if frame - demand["granted_frame"] > EVIDENCE_WINDOW_FRAMES:
+            demand["missing_count"] = 1
     return senders, demands
 
 

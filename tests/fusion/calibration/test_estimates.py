@@ -279,12 +279,16 @@ def test_moved_poles_are_reported_at_a_small_budget(angle_deg, offset_m):
         "sensors": {"profile": "field"},
         "events": [event | {"angle_deg": angle_deg, "offset_m": offset_m}],
     }
-    scenario = parse_scenario(SETTINGS | settings)
-    is_moved = select_poles(scenario, scenario.events[0])
-    is_reported = np.array([health.is_misaligned for health in record_health(scenario)])
-    assert is_reported[WARM_UP_FRAMES + 30, is_moved].mean() > 0.75
-    np.testing.assert_equal(is_reported.any(axis=0), is_moved)
-    np.testing.assert_equal(is_reported[-1], is_moved)
+    shares = []  # One seed has nine moved poles, too few for a share.
+    for seed in range(21, 25):
+        scenario = parse_scenario(SETTINGS | settings | {"seed": seed})
+        is_moved = select_poles(scenario, scenario.events[0])
+        is_reported = np.array([health.is_misaligned for health in record_health(scenario)])
+        shares.append(is_reported[WARM_UP_FRAMES + 30, is_moved].mean())
+        if seed == SETTINGS["seed"]:
+            np.testing.assert_equal(is_reported.any(axis=0), is_moved)
+            np.testing.assert_equal(is_reported[-1], is_moved)
+    assert np.mean(shares) > 0.75
 
 
 def test_heading_error_of_all_poles_is_found_within_5_s_at_a_small_budget():
