@@ -41,7 +41,6 @@ def test_backlog_after_a_pause_sheds_no_later_frame():
     driver = LoadDriver(0.75)
     driver.now_ns += 2 * SECOND_NS
     driver.load.record_timer(driver.now_ns - 2 * SECOND_NS, driver.now_ns)
-    driver.load.record_backlog(driver.now_ns, 700 * MILLISECOND_NS)
     levels = [driver.run_frame(1.0, [700, 600, 500, 400]) for _ in range(4)]
     assert LoadLevel.OVERLOADED not in [*levels, *driver.run_frames([0.75] * 20)]
 

@@ -11,6 +11,7 @@ from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
 from polefuse.replication.messages import Prepare
 from polefuse.replication.outbox import Outbox
 from polefuse.results.tables import AbstainReason
+from polefuse.sector.replica import SectorReplica
 from tests.support.sector.shedding import run_at_frame_share
 from tests.support.sector_cluster import start_cluster
 
@@ -61,6 +62,32 @@ def test_saturated_members_decide_a_backlog_in_one_round(monkeypatch):
     frames = range(max(live_stops), cluster.frame - 2)
     assert max(cluster.latencies_ns[frame] for frame in frames) < DEADLINE_NS
     assert not outcomes[-1].abstain_reasons.any()
+
+
+def test_saturated_member_that_resumes_preempts_no_frame_of_its_peers(monkeypatch):
+    cluster = start_cluster()
+    monkeypatch.setattr(WorkerLoad, "_update_level", lambda *_: None)
+    node = cluster.owner_node
+    paused = cluster.replicas.pop(node)
+    cluster.worker_loads[node].level = LoadLevel.SATURATED
+    cluster.run_frames(9)
+    cluster.replicas[node], first_frame = paused, cluster.frame
+    prepares = record_messages(monkeypatch, cluster, Prepare)
+    cluster._drive_replica(paused, SectorReplica.handle_timer)
+    outcomes = cluster.run_frames(20)
+    assert [item for _, item in prepares if item.stop > max(item.start + 1, first_frame)] == []
+    assert len(outcomes) == 20 and not any(item.abstain_reasons.any() for item in outcomes)
+
+
+def test_idle_standby_replaces_an_overloaded_owner_on_time_however_slow_that_was():
+    cluster = start_cluster()
+    run_at_frame_share(cluster, 0.5, 15)
+    for replica in cluster.replicas.values():
+        replica._replica._timing.add_duration = lambda _: None
+        replica._replica._timing.work_ns = DEADLINE_NS // 2
+    del cluster.replicas[cluster.owner_node]
+    run_at_frame_share(cluster, 0.5, 20)
+    assert max(cluster.latencies_ns.values()) <= DEADLINE_NS
 
 
 @pytest.mark.parametrize("table", ["measured", "large"])

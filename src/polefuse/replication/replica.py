@@ -192,14 +192,21 @@ class Replica(ReplicaQueries):
         offset_ns = frame * FRAME_PERIOD_NS + self._timeline.phase_ns - monotonic_ns
         self._timeline.clock.add_pole_sample(pole, offset_ns, pole_count)
 
-    def expect_close(self, frame: int, close_offset_ns: int, receivers: tuple[int, ...]) -> None:
+    def expect_close(
+        self,
+        frame: int,
+        close_offset_ns: int,
+        receivers: tuple[int, ...],
+        is_overloaded: bool = False,
+    ) -> None:
         """State when frame closes, from its capture, and which nodes receive its uploads.
 
         Call it for each decided plan, and again when a close is postponed. Only a standby among
-        receivers takes the frame over as soon as its decision is overdue.
+        receivers takes the frame over as soon as its decision is overdue. is_overloaded states that
+        the plan sheds frames.
         """
         if frame not in self._learner.known:
-            self._takeovers.expect_close(frame, close_offset_ns, receivers)
+            self._takeovers.expect_close(frame, close_offset_ns, receivers, is_overloaded)
 
     def propose_outcome(
         self, now: Instant, frame: int, outcome: bytes, plan: bytes, next_owner: Owner
@@ -392,7 +399,9 @@ class Replica(ReplicaQueries):
         self._proposer.observe_ballot(ballot.number)
         if stop <= self._timeline.get_first_live_frame():
             self._outages.observe_request()
+        elif self._learner.known.overlaps(start, stop):
+            return  # The acceptor answers with the decisions.
         elif stop > start + 1:
             self._takeovers.backlog.observe_request(ballot.node, start, stop)
-        elif start not in self._learner.known:
+        else:
             self._takeovers.observe_request(start, ballot, phase)

@@ -266,7 +266,9 @@ class FrameProposer:
         """Tell the register of the batch of collection, from which it times a takeover."""
         if not collection.is_provisional:
             offset_ns = collection.batch_ns - collection.capture_ns
-            self._replica.expect_close(collection.frame, offset_ns, collection.plan.receivers)
+            plan = collection.plan
+            is_overloaded = plan.served_count < SKIP_PERIOD_FRAMES
+            self._replica.expect_close(collection.frame, offset_ns, plan.receivers, is_overloaded)
 
     def _should_defer_fusion(self, time_ns: int, collection: FrameCollection) -> bool:
         """Return whether fusing collection now could make the round of an older frame late."""

@@ -13,7 +13,6 @@ from polefuse.replication.consensus.proposer import Proposer
 from polefuse.replication.limits import (
     EARLIEST_VOTE_NS,
     LAST_TURN_NS,
-    PEER_TIMEOUT_NS,
     ROUND_TIMEOUT_NS,
 )
 from polefuse.replication.load.worker_load import WorkerLoad
@@ -67,7 +66,7 @@ class BacklogFiller:
         """Return whether no running member has a higher priority, or has used its turn."""
         membership, now_ns = self._membership, self._timeline.now.monotonic_ns
         nodes = members[: members.index(membership.node)]
-        rank = sum(membership.has_sent_since(node, now_ns - PEER_TIMEOUT_NS) for node in nodes)
+        rank = sum(membership.has_sent_since(node, now_ns - LAST_TURN_NS) for node in nodes)
         return now_ns >= max(self._decision_ns, self._request_ns) + rank * ROUND_TIMEOUT_NS
 
     def fill_backlog(self, frame: int) -> bool:
@@ -85,5 +84,5 @@ class BacklogFiller:
             return False
         self._proposer.start_prepare(frame, stop, epoch)
         self.observe_request(self._membership.node, frame, stop)
-        self._load.record_backlog(self._timeline.now.monotonic_ns, self._timeline.get_age_ns(frame))
+        self._load.record_backlog()
         return True

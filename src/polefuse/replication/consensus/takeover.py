@@ -50,6 +50,7 @@ class _OpenFrame(msgspec.Struct, gc=False):
     receivers: tuple[int, ...] = ()  # of its uploads; empty if its plan is unknown
     close_offset_ns: int = LATEST_CLOSE_NS
     due_offset_ns: int = LATEST_CLOSE_NS  # this replica starts no round before it
+    is_owner_overloaded: bool = False  # so its durations say nothing about that of a takeover
     is_owner_suspect: bool = False  # an earlier frame of the owner is being taken over
     progress: tuple[Ballot, int] = (NO_BALLOT, 0)  # the newest ballot and phase that a peer sent
     hold_ns: int = 0  # a takeover is in progress until this time
@@ -96,10 +97,13 @@ class TakeoverScheduler:
         """Compute deadline_ns again, because a clock, a peer or the known frames have changed."""
         self.deadline_ns = 0
 
-    def expect_close(self, frame: int, close_offset_ns: int, receivers: tuple[int, ...]) -> None:
+    def expect_close(
+        self, frame: int, close_offset_ns: int, receivers: tuple[int, ...], is_overloaded: bool
+    ) -> None:
         """Record when the undecided frame closes, and which nodes receive its uploads."""
         state = self._get_state(frame)
         state.close_offset_ns, state.receivers = close_offset_ns, receivers
+        state.is_owner_overloaded = is_overloaded
         state.due_offset_ns = min(self._compute_due_offset_ns(frame, state), LAST_TURN_NS)
 
     def observe_request(self, frame: int, ballot: Ballot, phase: int) -> None:
@@ -297,6 +301,9 @@ class TakeoverScheduler:
         has_uploads = membership.node in state.receivers or not state.receivers
         timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
         offset_ns = timing.compute_takeover_offset_ns(close_ns, owner_node, timeout_ns)
+        if state.is_owner_overloaded:
+            latest_ns = timing.compute_failure_offset_ns(close_ns, LATEST_TAKEOVER_NS)
+            offset_ns = min(offset_ns, latest_ns)
         if not self._load.has_failover_queues:
             return offset_ns
         # Queues lengthen the measured durations, but the other sectors reveal a failure sooner.
@@ -338,21 +345,26 @@ class TakeoverScheduler:
         now_ns = self._timeline.now.monotonic_ns
         if self._load.is_backlogged and state.owner is _NO_OWNER and not state.attempt_count:
             return True
-        has_failed = now_ns >= self._load.find_failure_ns(state.owner.node)
-        is_late = self._is_too_late(frame) and not has_failed
+        is_late = self._is_too_late(frame) and not self._has_owner_failed(state)
+        if state.is_owner_overloaded:
+            is_late &= self._timeline.get_age_ns(frame) > DEADLINE_NS
         owned_frame, decision_ns = self._owner_decision
         return is_late and owned_frame < frame and now_ns < decision_ns + LATEST_PROPOSAL_NS
 
     def _is_backlog(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether frame is late, and a round for it alone would make later ones late."""
-        if not self._load.is_short_of_time:
+        now_ns, age_ns = self._timeline.now.monotonic_ns, self._timeline.get_age_ns(frame)
+        # After a pause, the peers have probably decided the frames that this replica lacks.
+        if not self._load.is_short_of_time or self._load.is_delayed_by_pause(now_ns, age_ns):
             return False
         if state.attempt_count:
-            return self._timeline.get_age_ns(frame) > DEADLINE_NS
-        has_failed = self._timeline.now.monotonic_ns >= self._load.find_failure_ns(state.owner.node)
-        if has_failed and self._is_standby(frame, state) and not self._load.is_backlogged:
+            return age_ns > DEADLINE_NS
+        if self._has_owner_failed(state) and self._is_standby(frame, state):
             return False
-        return self._timeline.get_age_ns(frame) > LATEST_PROPOSAL_NS
+        return age_ns > LATEST_PROPOSAL_NS
+
+    def _has_owner_failed(self, state: _OpenFrame) -> bool:
+        return self._timeline.now.monotonic_ns >= self._load.find_failure_ns(state.owner.node)
 
     def _is_stalled(self, frame: int) -> bool:
         """Return whether a commit in progress may yet give frame to a peer that has its result."""

@@ -235,7 +235,8 @@ class WorkerLoad:
         if self.planned_share < _DEEP_OVERLOAD_SHARE:
             fusion_ns = self.meter.fusion_ns
             offset_ns = max(_OVERLOAD_PROPOSAL_NS - fusion_ns, _MIN_FUSION_LIMIT_NS)
-            return min(offset_ns, _LATEST_DECISION_NS - fusion_ns - self.commit_ns)
+            # Where workers share a core, a fusion also slows the commits that it overlaps.
+            return min(offset_ns, _LATEST_DECISION_NS - 3 * fusion_ns // 2 - self.commit_ns)
         if self.is_shedding or self._is_shortage_lasting:
             duration_ns = self.meter.slow_fusion_ns + self.commit_ns
         else:  # A brief stall says little about the next fusion and commit.
@@ -298,6 +299,11 @@ class WorkerLoad:
             for node, time_ns in self._message_times_ns.items()
         )
 
+    def is_delayed_by_pause(self, now_ns: int, age_ns: int) -> bool:
+        """Return whether a frame of age_ns could be planned only after a pause had ended."""
+        _, end_ns = self.meter.find_pause_ns(now_ns)
+        return now_ns - age_ns < end_ns + PLAN_LEAD_FRAMES * FRAME_PERIOD_NS
+
     def find_failure_ns(self, node: int) -> int:
         """Return the time from which node has probably failed, unless it sends another message."""
         if node not in self._message_times_ns:
@@ -326,7 +332,7 @@ class WorkerLoad:
 
     def record_proposal(self, is_fused: bool, age_ns: int, lag_ns: int) -> None:
         """Record a frame that closes age_ns after its capture, and lag_ns after it was due."""
-        if self._is_delayed_by_pause(self.meter.interval_start_ns, age_ns):
+        if self.is_delayed_by_pause(self.meter.interval_start_ns, age_ns):
             return
         self._frame_count += 1
         self._fused_count += is_fused
@@ -342,16 +348,14 @@ class WorkerLoad:
             self.commit_ns = max(commit_ns, self.commit_ns * 7 // 8)
             self._commits_ns.append(commit_ns)
             self._slow_commit_ns = sorted(self._commits_ns)[-2]
-        if self._is_delayed_by_pause(now_ns, age_ns):
+        if self.is_delayed_by_pause(now_ns, age_ns):
             return
         if age_ns > DEADLINE_NS:
             self._backlog_end_ns = self.meter.interval_start_ns + _BACKLOG_HOLD_NS
         self._late_count = (self._late_count + 1) * (age_ns > DEADLINE_NS)
 
-    def record_backlog(self, now_ns: int, age_ns: int) -> None:
-        """Shed all frames, since one of age_ns starts a backlog. That yields no decisions."""
-        if self._is_delayed_by_pause(now_ns, age_ns):
-            return
+    def record_backlog(self) -> None:
+        """Shed all frames, since a backlog yields no decisions that could show the overload."""
         self.frame_share = self.planned_share = 0.0
         self._frame_shares.append(0.0)
         self.level = LoadLevel.OVERLOADED
@@ -360,10 +364,6 @@ class WorkerLoad:
         """Shed for the load of a failover before it arrives, since plans act only frames later."""
         if not self.is_busy:
             self._update_level(now_ns, _FAILOVER_FACTOR * self.utilization)
-
-    def _is_delayed_by_pause(self, now_ns: int, age_ns: int) -> bool:
-        """Return whether a frame of age_ns could have been planned only after a pause had ended."""
-        return now_ns - age_ns < self.meter.pause_end_ns + PLAN_LEAD_FRAMES * FRAME_PERIOD_NS
 
     def _has_new_failure(self) -> bool:
         """Return whether one peer has just fallen silent, while another keeps sending."""
