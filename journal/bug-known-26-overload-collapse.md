@@ -113,3 +113,7 @@ whose `outage` value carries the epoch. No vote rule changes, and nothing is dec
 | Suspend only if heartbeats wait in queues, or soon after a suspension (chosen) | 16 of 16 | about 13 |
 
 The last step keeps stalled disks, which also make rounds fail, from prolonging an outage. Requiring a queue every time was worse, because a resumption starts with drained queues.
+
+## One round for a backlog
+
+[A later design](overload-control.md) has such a round without early votes, and says why the script still fails.

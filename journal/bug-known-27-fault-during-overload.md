@@ -42,3 +42,5 @@ in `tests/sector/test_shedding.py`. `test_node_fault_among_overloaded_workers_is
 
 The last row suggests the price of a full fix: an overloaded worker must keep the capacity for a takeover free. Applying that rule only
 to workers that are already overloaded was not tried. It would probably conflict with the shares that `test_overloaded_workers_abstain_on_time_for_the_excess` requires.
+
+[A later change](overload-control.md) gives takeovers a fixed latest start in an overload, and defers fusions while a peer is silent.
