@@ -17,7 +17,6 @@ A fifth of the schedules with several faults now have saturated workers, which p
 
 ## Results in virtual time
 
-VIRTUAL_TABLE
 
 Each change's own gain, on two to four of the seeds 1 to 4, which we tuned on:
 
@@ -27,7 +26,6 @@ Each change's own gain, on two to four of the seeds 1 to 4, which we tuned on:
 | Fusions wait for a silent peer, and the share is cut | Late frames at four faults: 22 to 5 with the `measured` costs, 45 to 25 with `small`. |
 | The round for a backlog, with the three-frame lead below | `small 2.0`: 135 to 207 late frames of 600 instead of 382. It is the only case that reaches it. |
 
-REAL_TABLE
 
 ## Where an abstain's cost lies
 

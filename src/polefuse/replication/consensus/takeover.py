@@ -346,7 +346,7 @@ class TakeoverScheduler:
         if self._load.is_backlogged and state.owner is _NO_OWNER and not state.attempt_count:
             return True
         is_late = self._is_too_late(frame) and not self._has_owner_failed(state)
-        if state.is_owner_overloaded:
+        if state.is_owner_overloaded and not self._load.is_shedding:
             is_late &= self._timeline.get_age_ns(frame) > DEADLINE_NS
         owned_frame, decision_ns = self._owner_decision
         return is_late and owned_frame < frame and now_ns < decision_ns + LATEST_PROPOSAL_NS

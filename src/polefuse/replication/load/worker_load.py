@@ -235,8 +235,7 @@ class WorkerLoad:
         if self.planned_share < _DEEP_OVERLOAD_SHARE:
             fusion_ns = self.meter.fusion_ns
             offset_ns = max(_OVERLOAD_PROPOSAL_NS - fusion_ns, _MIN_FUSION_LIMIT_NS)
-            # Where workers share a core, a fusion also slows the commits that it overlaps.
-            return min(offset_ns, _LATEST_DECISION_NS - 3 * fusion_ns // 2 - self.commit_ns)
+            return min(offset_ns, _LATEST_DECISION_NS - fusion_ns - self.commit_ns)
         if self.is_shedding or self._is_shortage_lasting:
             duration_ns = self.meter.slow_fusion_ns + self.commit_ns
         else:  # A brief stall says little about the next fusion and commit.
