@@ -42,9 +42,40 @@ Option 3 also changed worlds with exact surveys, since every pole started as sus
 (6 of 9 within 3 s), and the rounding error of the slot network on a recorded episode (0.058). Option 4 costs a little near its threshold: a shift of 2 m puts 2.1% of the cars over 1 m off, against none with option 3.
 Only one threshold was tried. `benchmarks.sensor_layouts` has one intersection, and so no foreign tokens.
 
+## Large offsets
+
+Beyond about 6 m, the widened match loses against a birth, and a larger variance only lowers its density. `survey_offsets.py` therefore looks for one offset between the slots that such tokens start and the own poles' slots that move in lockstep with them.
+Once four vehicles have shown it, it is subtracted from the pole's foreign tokens. That also corrects the cars that only the neighbour sees.
+
+Cells are false cars per 100, from 6 to 21 s and from 21 to 36 s after the start, on the new seeds 200 to 207.
+
+| Neighbour's poles | Before | After |
+|---|---|---|
+| 8 m across | 81, 81 | 8.7, 0 |
+| The same at 0.05 Mbit/s | 81, 82 | 22, 0 |
+| 12 m along | 67, 65 | 12, 0 |
+| 11 m along and across | 83, 82 | 11, 0 |
+| Turned by 4° | 94, 95 | 38, 1.2 |
+| 8 m across; own poles miss the west half | 91, 91, and 45 missed | 24, 0, and 3.6 and 0 missed |
+| Exact, with or without hidden cars; 3 or 5 m; 2°; 3 m at 70 m | | Unchanged |
+
+The danger is a false offset. The hardest scene has exact surveys, and two dense lanes with one speed, of which each intersection sees one.
+
+| Version | That scene, with lanes 9 or 10 m apart |
+|---|---|
+| Three vehicles, a tolerance of 2.5 m or 30% | All 6 seeds had up to 12% false and 20% missed cars. It had passed every other test. |
+| 1.2 m along the line of sight, and a mismatch costs 2 | None, but tokens are too coarse for that tolerance: at 8 m, 43% were still false after 21 s. |
+| Offsets between slots instead of tokens, and the wide tolerance once applied | 1 of 6 |
+| Four vehicles (chosen) | None of 12 |
+
+With the first version, `benchmarks/fusion_accuracy.py` on seeds 41 to 43 lost at most 0.1 points of accuracy in any world. The work is one search per unmatched foreign token in every seventh frame.
+
+**Found on the way.** With those lanes 3.5 or 7 m apart, 8 to 41% of the cars are missed, before and after. My guess was that the mean offset made the pole suspect, but also requiring a small scatter of the offsets changed no figure.
+So the ordinary association probably joins them, since a token from 170 m is metres uncertain. That is open, as `only_the_neighbour_sees`.
+
 ## What remains
 
-- Beyond about 6 m, the widened match loses against a birth. A larger variance cannot help, because it lowers the density. That needs an estimate of the offset from whole patterns of traffic.
+- A large offset doubles cars until four have passed both intersections' poles, and again after each change of owner. Nothing reports it.
 - Where two circles of 40 m overlap, each survey rules its own half, and a car can be doubled at the border.
-- A road user that only the neighbour sees has the neighbour's error.
+- A road user that only the neighbour sees has the neighbour's error, unless that is large.
 - The offsets are not in the snapshot, so a new owner trusts a wrong neighbour for its first samples. A failover was not measured.

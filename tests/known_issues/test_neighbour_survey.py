@@ -1,9 +1,27 @@
 from tests.support.known_issues import mark_known_issue
-from tests.support.sector.neighbour_poles import build_street, start_neighbours
+from tests.support.sector.neighbour_poles import (
+    build_street,
+    count_split_lane_errors,
+    start_neighbours,
+)
 
 
-@mark_known_issue("a token over about 6 m from its slot starts a second one")
+@mark_known_issue("an offset over about 6 m is learned from four passing cars")
 def test_large_error_of_a_neighbours_survey_causes_no_false_car():
     scene = build_street(1)
     counts = start_neighbours(scene, shift_m=-8j).count_errors(scene, 80)
     assert counts["false"] < 0.05 * counts["road_users"]
+
+
+@mark_known_issue("each survey rules its own half of the street")
+def test_error_of_a_near_neighbours_survey_causes_no_false_car():
+    for seed in range(100, 103):
+        scene = build_street(seed)
+        counts = start_neighbours(scene, spacing_m=70, shift_m=3j).count_errors(scene, 150)
+        assert counts["false"] < 0.01 * counts["road_users"]
+
+
+@mark_known_issue("a distant pole's token is joined with a car in another lane")
+def test_car_in_a_lane_that_only_the_neighbour_sees_is_published():
+    counts = count_split_lane_errors(1, gap_m=7)
+    assert counts["missed"] < 0.01 * counts["road_users"]

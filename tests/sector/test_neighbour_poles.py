@@ -2,7 +2,11 @@
 
 import pytest
 
-from tests.support.sector.neighbour_poles import build_street, start_neighbours
+from tests.support.sector.neighbour_poles import (
+    build_street,
+    count_split_lane_errors,
+    start_neighbours,
+)
 
 
 def count_errors(seed, **options):
@@ -26,4 +30,19 @@ def test_error_of_the_neighbours_survey_causes_no_false_or_missed_car(options):
 )
 def test_neighbours_poles_supply_the_cars_that_own_poles_do_not_see(is_visible):
     counts = count_errors(104, is_visible=is_visible)
+    assert counts["missed"] + counts["false"] < 0.01 * counts["road_users"]
+
+
+@pytest.mark.parametrize("options", [{"shift_m": -8j}, {"shift_m": 11 + 11j}, {"turn_deg": 4}])
+def test_large_error_of_the_neighbours_survey_is_learned_from_passing_cars(options):
+    scene = build_street(1)
+    cluster = start_neighbours(scene, **options)
+    cluster.run_frames(150)
+    counts = cluster.count_errors(scene, 80)
+    assert counts["missed"] + counts["false"] < 0.01 * counts["road_users"]
+    assert not counts["alarms"]
+
+
+def test_parallel_lane_that_only_the_neighbour_sees_is_no_survey_error():
+    counts = count_split_lane_errors(1, gap_m=10)
     assert counts["missed"] + counts["false"] < 0.01 * counts["road_users"]

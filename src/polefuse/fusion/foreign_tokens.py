@@ -5,7 +5,8 @@ token is foreign if it lies around another intersection than its pole's. It is f
 the variance of such an error, to the slots that the other intersection's poles report. The
 offsets of these matches show whether the two surveys agree. If they do not, the pole's tokens on
 that bearing are suspect, and keep their match and the variance. Any other token is then associated
-as usual, so a neighbour still supplies what the own poles do not see.
+as usual, so a neighbour still supplies what the own poles do not see. An offset beyond the reach of
+that offer is found by survey_offsets.py, and subtracted first.
 journal/foreign-tokens.md has the measurements.
 """
 
@@ -16,6 +17,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.fusion.first_steps import MAX_INTERVAL_FRAMES
+from polefuse.fusion.geometry import measure_length
+from polefuse.fusion.grid import find_neighbours
 from polefuse.fusion.innovations import predict_position
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.links import find_link, get_link
@@ -26,6 +29,14 @@ from polefuse.fusion.poles import (
     find_bearing_bin,
 )
 from polefuse.fusion.slots import LIKELY_LOG_ODDS, NO_LINK, Record, count_frames
+from polefuse.fusion.survey_offsets import (
+    MAX_OFFSET_M,
+    get_applied_offset,
+    is_expected_offset,
+    is_in_lockstep,
+    is_moving,
+    record_sample,
+)
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 
@@ -37,6 +48,7 @@ _INITIAL_SAMPLE_COUNT: Final = 20.0  # Until then, every frame is sampled.
 _SAMPLE_RETENTION: Final = 0.995  # per sample
 # Of tokens that are not suspect. It is prime, so that it meets the images of a slow detector.
 _SAMPLE_PERIOD_FRAMES: Final = 7
+_OWN_SLOT_DISTANCE_M: Final = 2.0  # from a token to the slot that its earlier ones have started
 
 
 @internal_kernel
@@ -96,21 +108,23 @@ def _find_offset_bin(token: Record) -> int:
 
 @internal_kernel
 def prepare_first_offer(workspace: Workspace, token: Record) -> bool:
-    """Return whether token gets a first offer, and if so, set is_suspect and widen it."""
+    """Return whether token gets a first offer, and if so, set is_suspect, shift and widen it."""
     pole = workspace.poles[np.uint64(token.pole_row)]
     centres_xy_m, row = workspace.grid.centres_xy_m, pole.intersection_row
     own_m2 = (token.x_m - centres_xy_m[0, row]) ** 2 + (token.y_m - centres_xy_m[1, row]) ** 2
     if own_m2 <= pole.own_radius_m**2:
         return False
-    sums = pole.offset_sums[_find_offset_bin(token)]
+    index = _find_offset_bin(token)
+    sums, offset_m = pole.offset_sums[index], get_applied_offset(pole, index)
     # The mean offset has a standard error of about 1 / sqrt(weight).
     limit = _MAX_MEAN_OFFSET_M * sums[1] + math.sqrt(sums[1])
-    is_suspect = sums[2] ** 2 + sums[3] ** 2 > limit**2
+    is_suspect = (sums[2] ** 2 + sums[3] ** 2 > limit**2) | (offset_m != 0)
     is_sampled = workspace.table.counters[0].frame % _SAMPLE_PERIOD_FRAMES == 0
     is_offered = is_suspect | is_sampled | (sums[0] < _INITIAL_SAMPLE_COUNT)
     if not (is_offered and _is_foreign_token(centres_xy_m, row, own_m2, token)):
         return False
     token.is_suspect = is_suspect
+    token.x_m, token.y_m = token.x_m - offset_m.real, token.y_m - offset_m.imag
     token.survey_variance_m2 = _SURVEY_SIGMA_M**2 + (_SURVEY_SIGMA_RAD * token.range_m) ** 2
     token.sensor_xx_m2, token.sensor_yy_m2 = token.xx_m2, token.yy_m2
     token.xx_m2 += token.survey_variance_m2
@@ -119,15 +133,61 @@ def prepare_first_offer(workspace: Workspace, token: Record) -> bool:
 
 
 @internal_kernel
+def _measure_offset(slot: Record, token: Record) -> complex:
+    x_m, y_m = predict_position(slot, token)
+    return complex(token.x_m - x_m, token.y_m - y_m)
+
+
+@internal_kernel
 def _record_offset(workspace: Workspace, token: Record) -> None:
-    x_m, y_m = predict_position(workspace.table.slots[token.slot_index], token)
+    offset_m = _measure_offset(workspace.table.slots[token.slot_index], token)
     sums = workspace.poles[token.pole_row].offset_sums[_find_offset_bin(token)]
     weight = 1 / (1 + token.sensor_xx_m2 + token.sensor_yy_m2)
     for index in range(len(sums)):
         sums[index] *= _SAMPLE_RETENTION
     sums[0], sums[1] = sums[0] + 1, sums[1] + weight
-    sums[2] += weight * (token.x_m - x_m)
-    sums[3] += weight * (token.y_m - y_m)
+    sums[2] += weight * offset_m.real
+    sums[3] += weight * offset_m.imag
+
+
+@internal_kernel
+def _search_large_offset(workspace: Workspace, token: Record, applied_m: complex) -> None:
+    """Sample the offset of the unmatched token's slot from one with priority that it repeats."""
+    slots, pole = workspace.table.slots, workspace.poles[token.pole_row]
+    count = find_neighbours(workspace.grid, token.x_m, token.y_m, MAX_OFFSET_M, 0.5)
+    own_index, distance_m = NO_SLOT, _OWN_SLOT_DISTANCE_M
+    for index in workspace.grid.neighbours[:count]:
+        own_m = measure_length(_measure_offset(slots[index], token))
+        if own_m < distance_m:
+            own_index, distance_m = np.int64(index).item(), own_m
+    if own_index == NO_SLOT or _has_priority(workspace, own_index, token):
+        return
+    own, bin_index = slots[own_index], _find_offset_bin(token)
+    best_m, object_id, distance_m = 0j, 0, math.inf
+    for index in workspace.grid.neighbours[: count * is_moving(own)]:
+        slot = slots[index]
+        if is_in_lockstep(slot, own) and _has_priority(workspace, index, token):
+            offset_m = _measure_offset(slot, token) - _measure_offset(own, token) + applied_m
+            is_expected = is_expected_offset(pole, bin_index, token, offset_m)
+            rank_m = 0.0 if is_expected else measure_length(offset_m)
+            if rank_m < distance_m:
+                best_m, object_id, distance_m = offset_m, slot.object_id, rank_m
+    if distance_m < math.inf:
+        record_sample(pole, bin_index, token, best_m, object_id)
+
+
+@internal_kernel
+def _sample_large_offset(workspace: Workspace, token: Record) -> None:
+    pole, index = workspace.poles[token.pole_row], _find_offset_bin(token)
+    applied_m = get_applied_offset(pole, index)
+    if token.slot_index == NO_SLOT:
+        _search_large_offset(workspace, token, applied_m)
+    elif pole.offset_evidence[index] > 0 and is_moving(workspace.table.slots[token.slot_index]):
+        slot = workspace.table.slots[token.slot_index]
+        offset_m = _measure_offset(slot, token)
+        # Until a large offset is applied, the wide gate also admits tokens of other vehicles.
+        if applied_m or measure_length(offset_m) < _OWN_SLOT_DISTANCE_M:
+            record_sample(pole, index, token, offset_m + applied_m, slot.object_id)
 
 
 @internal_kernel
@@ -135,6 +195,8 @@ def conclude_first_offer(workspace: Workspace, token: Record) -> bool:
     """Learn from the token's match, which only a suspect one keeps. Return whether to link it."""
     if token.slot_index != NO_SLOT and not token.is_repeat:
         _record_offset(workspace, token)
+    if workspace.table.counters[0].frame % _SAMPLE_PERIOD_FRAMES == 0 and not token.is_repeat:
+        _sample_large_offset(workspace, token)
     if token.slot_index == NO_SLOT or not token.is_suspect:
         token.xx_m2, token.yy_m2 = token.sensor_xx_m2, token.sensor_yy_m2
         token.slot_index, token.is_repeat, token.survey_variance_m2 = NO_SLOT, 0, 0.0

@@ -16,6 +16,7 @@ BEARING_BIN_COUNT: Final = 32
 # slot of a neighbour's poles then ends before it reaches SCORED_RADIUS_M.
 PRIORITY_RADIUS_M: Final = 60.0
 OFFSET_BIN_COUNT: Final = 8
+OFFSET_VOTER_COUNT: Final = 4
 
 POLE_DTYPE: Final = np.dtype(
     [
@@ -49,10 +50,15 @@ POLE_DTYPE: Final = np.dtype(
         # By bearing, decaying sums over its foreign tokens: the count, the weight, and the weighted
         # x_m and y_m of the offset from their slots.
         ("offset_sums", np.float32, (OFFSET_BIN_COUNT, 4)),
+        ("offset_evidence", np.float32, OFFSET_BIN_COUNT),  # see survey_offsets.py
         ("visibilities", np.float32, BEARING_BIN_COUNT),  # P(a bearing is in the camera's field)
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set
         # The slot that last fused each token index, or NO_SLOT. It may have been reused since.
         ("slot_indices", np.int32, TOKENS_PER_POLE),
+        # By bearing, with offset_evidence.
+        ("offset_voter_counts", np.int32, OFFSET_BIN_COUNT),
+        ("large_offsets_m", np.complex64, OFFSET_BIN_COUNT),
+        ("offset_voter_ids", np.uint32, (OFFSET_BIN_COUNT, OFFSET_VOTER_COUNT)),
     ],
     align=True,
 )

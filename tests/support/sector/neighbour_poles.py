@@ -27,10 +27,37 @@ def build_street(seed):
     return list_cars
 
 
+def count_split_lane_errors(seed, gap_m):
+    """Each intersection sees one of two lanes, whose cars have one speed. Surveys are exact."""
+    starts_m = np.cumsum(8 + np.random.default_rng(seed).exponential(6, (2, 200)), axis=1) - 1500
+
+    def list_cars(time_s):
+        positions_m = (starts_m + 10 * time_s - 1j * np.array([[2], [2 + gap_m]])).ravel()
+        return [
+            RoadUser("car", item, 10 + 0j) for item in positions_m.tolist() if abs(item.real) < 100
+        ]
+
+    def is_in_first_lane(car):
+        return car.position_m.imag > -3
+
+    cluster = start_neighbours(list_cars, is_visible=is_in_first_lane, is_masked=is_in_first_lane)
+    return cluster.count_errors(list_cars, 300)
+
+
 def start_neighbours(
-    scene, spacing_m=170, shift_m=0j, turn_deg=0.0, is_visible=None, noise_m=0.2, **options
+    scene,
+    spacing_m=170,
+    shift_m=0j,
+    turn_deg=0.0,
+    is_visible=None,
+    is_masked=None,
+    noise_m=0.2,
+    **options,
 ):
-    """The first intersection's poles see those cars within 55 m that is_visible accepts."""
+    """The first intersection's poles see those cars within 55 m that is_visible accepts.
+
+    Those of the second do not see the cars that is_masked accepts.
+    """
     site = {"intersections": 2, "block_length_m": spacing_m}
     world = SectorWorld(parse_scenario({"site": site}), 0)
     poles_m = (world.layout.pole_xy_m - world.layout.intersection_xy_m[0]) @ [1, 1j]
@@ -44,7 +71,7 @@ def start_neighbours(
         return lambda time_s: [
             car._replace(position_m=pole_m + (car.position_m - pole_m) * turn + shift_m)
             for car in scene(time_s)
-            if abs(car.position_m - pole_m) < 225
+            if abs(car.position_m - pole_m) < 225 and not (is_masked and is_masked(car))
         ]
 
     scenes = [list_near_cars] * 2 + [build_distorted_scene(pole_m) for pole_m in poles_m[2:]]
