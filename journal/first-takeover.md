@@ -26,7 +26,7 @@ The pipeline of a changed layout is still created, and touched, in its first fra
 
 ## Shards of three
 
-A shard of three or four sectors takes 15 to 20% less CPU time per result than one of two, but its first takeover had been late. The same hook, on an AMD EPYC VM with 75 intersections per shard, gave
+A shard of three or four sectors takes 6 to 20% less CPU time per result than one of two, but its first takeover had been late. The same hook, on an AMD EPYC VM with 75 intersections per shard, gave
 23 ms for a first fusion, against 8 to 11 ms for a usual one. No item of it exceeded 3.5 ms.
 
 | Item | Cost | Change |
@@ -63,6 +63,19 @@ Each run had three nodes of one core. With `spike_fraction = 0.15` every frame w
 
 The default is three. Four holds with `compact`, but a shard keeps its size when its bundle changes. With `detections` its last close moved to 93 ms, which loses the uploads of a spike, and a third of its takeovers abstained.
 Between zones that are over 10 ms apart, the round trips take that reserve, so the default there stays two.
+
+Further pairs alternated at about `ed74a2d1`, with the usual radio and new seeds. None had a late or shed result. The load generator shared the nodes' cores, and an asterisk marks a run in which it lagged.
+
+| Case | CPU per result with three, ms | With two | Accuracy with three | With two |
+|---|---|---|---|---|
+| Field world, 300, a node killed | 0.344, 0.284\* | 0.368\*, 0.301 | 95.5, 95.4 | 96.2, 95.4 |
+| The same with 60% of one node's time taken | 0.387\*, 0.381\* | 0.351\*, 0.364 | 93.1, 94.4 | 95.8, 95.1 |
+| `bolinas`, 300 | 0.375\*, 0.384\*, 0.393\* | 0.433\*, 0.419\*, 0.445 | 96.4, 97.6, 96.6 | 98.5, 98.3, 97.5 |
+| `bolinas`, 150 | 0.391, 0.382, 0.519\* | 0.514, 0.478\*, 0.445 | 97.8, 98.5, 75.0 | 96.7, 98.5, 97.9 |
+
+So the gain is about a tenth, and there was none beside a slow node. At 300, the runs with three were less accurate and had a median latency that was 11 to 44 ms longer, but all except one were invalid.
+We suspect the generator, which had to wait for longer fusions on its shared cores, and did not prove it. The valid runs at 150 show no such difference.
+In virtual time, a round trip of 10 ms cost a shard of three no accuracy on seeds 9501 to 9503. 500 and 600 intersections need more than these four cores, and were not run.
 
 ### What failed, or was not built
 
