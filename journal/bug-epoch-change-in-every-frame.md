@@ -11,4 +11,4 @@ which comes to a tenth of its core. That is a calculation from the call's time, 
 
 **Cost.** None.
 
-**Test.** No new one, since the results were right. `tests/server/test_outdated_routes.py` checks that streams and histories follow a change of epoch.
+**Test.** `tests/server/test_live_epoch.py`. `tests/server/test_outdated_routes.py` checks that streams and histories follow a change of epoch.
