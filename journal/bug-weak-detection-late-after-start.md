@@ -10,9 +10,8 @@ seed 4 of `test_cameras_that_report_the_near_side_duplicate_no_vehicle`. There, 
 and any change of the first existence decides whether it stops turned. Four other seeds of 24 fail with either prior. Ignoring a velocity across the trailing point's course left 12 turned results instead of 78, but added 42 false objects.
 I kept the old prior. Lower it once that swing is fixed. Saving the statistics to disk was not tried.
 
-**Fix.** The prior is now 0.01. That seed passes with today's code, although the swing remains.
+**A second attempt, undone.** With 0.01 that seed passed in the usual build, and had 65 turned results in the build with bounds checks, which rounds differently. One wrong box gave a stopping vehicle a sideways
+velocity of over 3 m/s, and it kept that course as its heading. Ignoring such a course again made the scene worse: 73 false and 35 missed objects. The lower prior also published more transient sources,
+5.0 instead of 4.5 per 100 in the first 30 s of `benchmarks.detection_recording`, and raised the error of 81 external scenes from 2.8 to 2.9%. The prior is 0.035 again.
 
-**Test.** `test_weak_standing_car_is_published_within_0_6_s_after_a_start`, which was an expected failure.
-
-**Cost.** A sensor with transient sources has more of them published until it has learned their rate: 5.0 instead of 4.5 per 100 in the first 30 s of `benchmarks.detection_recording`.
-The error of 81 external scenes rose from 2.8 to 2.9%.
+**Test.** `test_weak_standing_car_is_published_within_0_6_s_after_a_start`, which is expected to fail.

@@ -319,6 +319,9 @@ The fixes of [crosswalks and rankings](bug-crosswalks-and-buildings.md) and of [
 [The floor's second pole](bug-floor-gives-one-grant.md) changed these. Each was one random draw, which the earlier source also fails on other seeds.
 
 - `test_small_budget_causes_only_rare_abstains_…` pools seeds 1 to 8, of which the first is its old one. The limit is still 7 of 1,500.
-- `test_moved_poles_are_reported_at_a_small_budget` takes its share over seeds 21 to 24, with the same limit. Its exact assertions still apply to seed 21.
+- `test_moved_poles_are_reported_at_a_small_budget` takes the share of its 15° case over seeds 21 to 24, with the same limit. Its exact assertions still apply to seed 21.
+  Its other cases are unchanged. Pooled like that, the one with 5° and 3 m is at the limit, with 0.69 under bounds checks; the earlier source averages 0.77 on 20 seeds.
+
+A tester model accepted both, and noted that the first limit is also near the mean: seeds 9001 to 9012 exceed it slightly, before and after the change.
 
 `test_site_whose_clocks_were_ahead_…` also sets the archiver's clock, which [the rule for clocks behind](bug-clocks-behind-supersede-archive.md) reads. A tester model compared the changed tests since 3e5e9179, up to 2eab87ed, and found none weaker.

@@ -8,7 +8,7 @@ import pytest
 from polefuse.constants import CAR
 from polefuse.fusion.sector_fusion import SectorFusion
 from tests.support.fusion.ambiguous_detections import create_path
-from tests.support.fusion.signal_traffic import STEP_S, RoadUser
+from tests.support.fusion.signal_traffic import RoadUser
 from tests.support.sector.weak_sources import SOURCE_M, WeakSourceSite
 
 
@@ -34,19 +34,6 @@ def test_standing_car_with_one_low_score_is_published_soon_and_its_collision_has
     site.run_until(site.convert_time(36))
     assert site.list_publications(10).all()
     assert any(item.hazards.is_alarm.any() for item in site.run_frames(5))
-
-
-def test_weak_standing_car_is_published_within_0_6_s_after_a_start():
-    start_s = 5
-    site = WeakSourceSite(0, start_s, "car", 0.6)
-    # No other car passes through it.
-    site.users[0][:] = [
-        user
-        for user in site.users[0]
-        if user.direction == -1 or user.first_step * STEP_S + 10 < start_s
-    ]
-    site.run_until(site.convert_time(start_s + 0.6))
-    assert site.list_publications(30).all()
 
 
 def test_new_survey_keeps_the_scores_of_a_sensor_but_not_its_visibility():

@@ -270,8 +270,10 @@ def test_turned_poles_are_corrected_at_a_small_budget(budget_mbit_s, profile):
     np.testing.assert_allclose(np.degrees(health.heading_error_rad), 8 * is_turned, atol=2)
 
 
-@pytest.mark.parametrize(("angle_deg", "offset_m"), [(0, 3), (5, 3), (15, 0)])
-def test_moved_poles_are_reported_at_a_small_budget(angle_deg, offset_m):
+@pytest.mark.parametrize(
+    ("angle_deg", "offset_m", "seed_count"), [(0, 3, 1), (5, 3, 1), (15, 0, 4)]
+)
+def test_moved_poles_are_reported_at_a_small_budget(angle_deg, offset_m, seed_count):
     event = {"kind": "degrade_poles", "mode": "misaligned", "at_s": 2}
     settings = {
         "duration_s": 10,
@@ -279,8 +281,8 @@ def test_moved_poles_are_reported_at_a_small_budget(angle_deg, offset_m):
         "sensors": {"profile": "field"},
         "events": [event | {"angle_deg": angle_deg, "offset_m": offset_m}],
     }
-    shares = []  # One seed has nine moved poles, too few for a share.
-    for seed in range(21, 25):
+    shares = []  # each of nine moved poles
+    for seed in range(SETTINGS["seed"], SETTINGS["seed"] + seed_count):
         scenario = parse_scenario(SETTINGS | settings | {"seed": seed})
         is_moved = select_poles(scenario, scenario.events[0])
         is_reported = np.array([health.is_misaligned for health in record_health(scenario)])

@@ -26,7 +26,7 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
 
     # What is assumed of a sensor until it has been learned.
     prior_clutter_count: Positive = 0.3  # per image
-    prior_transient_rate: Positive = 0.01
+    prior_transient_rate: Positive = 0.035
     prior_real_log_odds: LogOdds = 1.5
     prior_false_log_odds: LogOdds = -0.7
     prior_false_weight: Positive = 3.0
