@@ -38,6 +38,7 @@ def test_random_schedules_keep_the_promises(first_seed):
 @pytest.mark.parametrize(
     "seed",
     [
+        pytest.param(554000831, id="a saturated member fills a sealed frame beside failing rounds"),
         pytest.param(9107800, id="standby bootstraps just before a capture"),
         pytest.param(50014093, id="a vote file and the identity file have corrupt headers"),
         *(

@@ -334,8 +334,7 @@ class Replica(ReplicaQueries):
             self._seal_without_owner()
         if self._timeline.clock.is_synchronized and not learner.is_backlogged:
             self._outages.fill_outages(
-                self._acceptor.get_sealed_frame(),
-                self._breaker.is_recovering or self._load.is_short_of_time,
+                self._acceptor.get_sealed_frame(), self._breaker.is_recovering
             )
             self._segments.request_segment()
             self._copier.resume_copy()
