@@ -155,10 +155,13 @@ def check_read_statuses(trace: Trace) -> Iterator[str]:
         frame, status = reread.answer.first_frame, reread.answer.status
         delivery = served_outcomes.get(frame)
         true_frame = min(frame, get_frame(delivery.time_ns)) if delivery else frame
+        # Saturated workers decide frames early, which the application holds until their capture.
+        is_early = trace.schedule.is_saturated and frame == get_frame(reread.time_ns) + 1
+        is_served = delivery is not None and delivery.time_ns < reread.time_ns and not is_early
         is_wrong = {
             ReadStatus.FOUND: frame < FIRST_FRAME,
             ReadStatus.BEFORE_START: frame >= FIRST_FRAME,
-            ReadStatus.NOT_YET: delivery is not None and delivery.time_ns < reread.time_ns,
+            ReadStatus.NOT_YET: is_served,
             ReadStatus.EXPIRED: true_frame >= get_frame(reread.time_ns) - retention_frames,
             ReadStatus.LOST: False,  # see check_lost_frames
             ReadStatus.UNKNOWN: reread.is_final,
