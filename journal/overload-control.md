@@ -17,6 +17,28 @@ A fifth of the schedules with several faults now have saturated workers, which p
 
 ## Results in virtual time
 
+`python -m benchmarks.overload_schedules --first-seed 553001 --repeats 3`, on seeds that no tuning used. Each cell is before, then after. The load is a multiple of the capacity of three workers.
+Late frames are of 900 in the five seconds after the first, or of about 500 before and 600 after a kill. The target for results is 67, 53 and 40% at the three loads without a kill.
+
+| Costs | Load | Late, first second | Late afterwards | Late after a kill | Results, % | Worst shard, % |
+|---|--:|--:|--:|--:|--:|--:|
+| `small` | 1.2 | 71, 59 | 5, 4 |  | 64, 64 | 38, 48 |
+| `small` | 1.5 | 166, 164 | 43, 30 |  | 27, 20 | 19, 15 |
+| `small` | 2.0 | 190, 190 | 555, 361 |  | 1, 1 | 0, 0 |
+| `small` | 0.9 | 0, 0 | 0, 0 | 1, 1 | 100, 100 | 100, 100 |
+| `small` | 1.3 | 104, 102 | 33, 1 | 76, 13 | 35, 25 | 21, 14 |
+| `measured` | 1.2 | 22, 22 | 25, 4 |  | 75, 73 | 55, 55 |
+| `measured` | 1.5 | 92, 85 | 42, 2 |  | 38, 38 | 32, 28 |
+| `measured` | 2.0 | 166, 157 | 45, 13 |  | 10, 14 | 2, 6 |
+| `measured` | 0.9 | 0, 0 | 0, 0 | 15, 3 | 100, 100 | 100, 100 |
+| `measured` | 1.3 | 53, 57 | 22, 0 | 48, 9 | 52, 53 | 37, 40 |
+| `large` | 1.2 | 18, 14 | 65, 8 |  | 59, 57 | 43, 49 |
+| `large` | 1.5 | 37, 31 | 64, 1 |  | 35, 30 | 19, 11 |
+| `large` | 2.0 | 85, 80 | 53, 2 |  | 17, 17 | 7, 8 |
+| `large` | 0.9 | 4, 4 | 3, 2 | 31, 7 | 92, 90 | 86, 85 |
+| `large` | 1.3 | 15, 14 | 32, 1 | 27, 2 | 43, 40 | 26, 24 |
+
+No frame was saved as `outage`, and 94% or more had results 2 s after the overload. **Results are about 3 points lower than before,** and up to 13 after a kill.
 
 Each change's own gain, on two to four of the seeds 1 to 4, which we tuned on:
 
@@ -26,6 +48,25 @@ Each change's own gain, on two to four of the seeds 1 to 4, which we tuned on:
 | Fusions wait for a silent peer, and the share is cut | Late frames at four faults: 22 to 5 with the `measured` costs, 45 to 25 with `small`. |
 | The round for a backlog, with the three-frame lead below | `small 2.0`: 135 to 207 late frames of 600 instead of 382. It is the only case that reaches it. |
 
+## Results on real processes
+
+`benchmarks/cpu_faults.py` with 200 intersections, three nodes on a core each, and steal time on all three. The VM was shared, each row is one run, and several other runs were invalid because the load generator lagged.
+The load is the workers' earlier CPU time over what was left to them.
+
+| Version and load | Late, first second | Late afterwards | Results |
+|---|--:|--:|--:|
+| An intermediate version, 1.25, shards of two sectors | 40% | 0 | 19%, rising to 72% in 11 s |
+| After, about 1; a node is killed, and returns empty after 8 s | 19% | 0.1%, at its return | 93%. Its return caused shedding, which ended 7 s after its restart. |
+| Before, 1.5, shards of three sectors | 63% | 9.5%; 1,200 outcomes at a pause | 14% |
+| After, 1.7, the same | 54% | 0.5%; 800 at the pause | 0.3% |
+| After, 1.7, another seed | 46% | 6%; 625 at the pause | 12% |
+
+In the last three rows, a fusion took 100 to 280 ms of wall time, so a result was on time only by chance. The new rules mostly refuse it, and that can leave a shard without results for seconds while its worker has idle time.
+
+| Script | Before | After |
+|---|---|---|
+| `history/known-26-overload-collapse`, late of 2,500 | 2,500 | 2,500 |
+| `history/known-27-fault-during-overload`, late outcomes in eight pauses | 100 to 175 in each, as first reported | 25 and 75 in two, and none in six, with a nearly final version. The overload alone still made 1 to 8 frames of 20 late. |
 
 ## Where an abstain's cost lies
 
@@ -60,6 +101,7 @@ which took 8% of its time in a collapse. Disk threads had woken every millisecon
 | Cut the plans to zero at the first backlog | They take eleven frames to rise again, so the first 2.5 s had no result. |
 | A late timer alone makes a standby wait for a sending owner; the fixed hedge on any saturated worker | More abstains in bursts of steal time, and two late frames beside a slow survivor. Both now need an overload. |
 | A backlog round by a member that has just resumed from a pause | It preempted its working peers for a second. |
+| A saturated member fills past frames two at a time | Live rounds that a seal blocked used up that limit, so 2 of 1,500 schedules never converged. |
 | Each member judges by its failure detector whose turn it is | With hops of 400 ms, each took the others for dead. |
 
 ## What stands in the way

@@ -325,3 +325,8 @@ The fixes of [crosswalks and rankings](bug-crosswalks-and-buildings.md) and of [
 A tester model accepted both, and noted that the first limit is also near the mean: seeds 9001 to 9012 exceed it slightly, before and after the change.
 
 `test_site_whose_clocks_were_ahead_…` also sets the archiver's clock, which [the rule for clocks behind](bug-clocks-behind-supersede-archive.md) reads. A tester model compared the changed tests since 3e5e9179, up to 2eab87ed, and found none weaker.
+
+## Overload
+
+- `test_node_fault_among_overloaded_workers_is_on_time` and `test_lasting_overload_of_twice_the_capacity_gives_abstains_on_time` are still expected failures, but may now pass. The first has passed with several nearly equal versions.
+- In the new saturated schedules only, `check_read_statuses` allows `NOT_YET` for a frame that is decided but not yet captured.
