@@ -214,3 +214,7 @@ def test_owner_that_lacks_the_site_file_yields_until_it_has_it():
 
 def test_missed_epoch_that_a_later_one_has_ended_uses_one_budget():
     assert check_seed(131000052)[0] == {}
+
+
+def test_member_of_an_epoch_that_it_has_not_learned_does_not_retire():
+    assert check_seed(554001309)[0] == {}

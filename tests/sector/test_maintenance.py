@@ -305,8 +305,8 @@ def test_replaced_member_retires_while_further_revisions_arrive():
     is_retired = []
     for _ in range(14):
         cluster.run_frames(13)
-        cluster.change_sector()
         status = cluster.replicas[removed.node].get_replication_status(cluster.read_clocks())
         is_retired.append(status.is_retired)
+        cluster.change_sector()
     assert not is_retired[0]
     assert any(is_retired)  # It is false again until the members report each further epoch.

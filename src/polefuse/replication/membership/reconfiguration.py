@@ -211,12 +211,11 @@ class Reconfigurer:
 def is_retired(membership: Membership, learner: Learner) -> bool:
     """Return whether this replica is removed and every member has stored its outcomes.
 
-    Later revisions that keep the members do not matter, since they may follow without an end.
+    Later epochs that keep the members do not matter, since they may follow without an end.
     """
     members, epochs = membership.epochs.get_members(MAX_FRAME), membership.epochs.items
-    if not epochs or membership.node in (*members, *membership.target.members):
-        return False
-    if membership.is_change_pending and set(members) != set(membership.target.members):
+    # A pending revision may follow an epoch that has this replica as a member.
+    if membership.is_change_pending or membership.node in (*members, *membership.target.members):
         return False
     *_, first_with_members = itertools.takewhile(
         lambda epoch: set(epoch.configuration.members) == set(members), reversed(epochs)
