@@ -99,7 +99,9 @@ def move_pole(
     apply_edit(site, edit_site)
 
 
-def _find_obstacle(item: PoseCorrection | LatencyCorrection, pole: Pole, is_named: bool) -> str:
+def _find_obstacle(
+    item: PoseCorrection | LatencyCorrection, pole: Pole, is_named: bool, is_doubtful: bool
+) -> str:
     """Return why item cannot be adopted for pole, or an empty string."""
     if isinstance(item, LatencyCorrection):
         if item.latency_ms > MAX_POLE_LATENCY_MS:
@@ -108,6 +110,8 @@ def _find_obstacle(item: PoseCorrection | LatencyCorrection, pole: Pole, is_name
             )
     elif item.surveyed_pose != (pole.latitude, pole.longitude, pole.heading_deg):
         return "It already has a newer pose than its correction."
+    elif item.is_provisional and is_doubtful:
+        return "Its traffic has not confirmed that correction; survey it, and use `site move-pole`."
     return "Name it to adopt its correction." if item.is_ambiguous and not is_named else ""
 
 
@@ -143,10 +147,11 @@ def adopt_corrections(
         if missing_ids := set(named_ids) - {item.pole for item in corrections}:
             raise InputError(f"fusion has no correction for pole {min(missing_ids)}")
         corrected: dict[int, Pole] = {}
+        doubtful_ids = {pole for state in states.values() for pole in state.doubtful_poles}
         for item in corrections:
             report_progress(f"Pole {item.pole}: {item.describe_offsets()}")
             pole = corrected.get(item.pole, by_id[item.pole])
-            if reason := _find_obstacle(item, pole, is_named=bool(poles)):
+            if reason := _find_obstacle(item, pole, bool(poles), item.pole in doubtful_ids):
                 report_progress(f"Skipped pole {item.pole}. {reason}")
             elif isinstance(item, LatencyCorrection):
                 corrected[pole.id] = replace(pole, latency_ms=item.latency_ms)
