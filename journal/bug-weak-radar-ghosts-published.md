@@ -18,15 +18,23 @@ In the last column it is instead the only sensor that sees those vehicles and al
 | A slot is an echo while it has recently had a source | 0.2, 13 | 0.5, 10 | 2.0, 184 | 0.96, 5.2 |
 | A slot that has once moved alone for 0.8 s never is, nor one that stands; a radius of 30 m | 0.1, 13 | 0.5, 20 | 0.3, 32 | 0, 0 |
 | New seeds 1000 to 1014: before | 6.0, 1,587 | 3.0, 307 | 5.3, 685 | 0, 0.02 |
-| Nor one that another sensor has followed (chosen) | 0.4, 21 | 0.9, 45 | 0.3, 0 | 0, 0 |
+| Nor one that another sensor has followed | 0.4, 21 | 0.9, 45 | 0.3, 0 | 0, 0 |
+| Nor one that may be a cyclist, [as below](#a-hidden-cyclist) (chosen) | 1.4, 515 | 2.3, 433 | 0.5, 35 | 0, 0 |
 
 The second row looked like a fix until its last column was measured: cars that leave a queue together travel in lockstep for seconds.
 More bits for the score were not tried. They would change the released bundle, and a ghost at 0.7 would remain.
 
 **Tests.** `tests/fusion/test_radar_ghosts.py`.
 
-**Cost.** A real road user is withheld if only a radar detects it, below 0.77 and below its usual scores, while cameras face it, and it has kept an echo's position since it came into view. That lasts until it stops, or has left that position for 1.6 s.
+**Cost.** A real vehicle is withheld if only a radar detects it, below 0.77 and below its usual scores, while cameras face it, and it has kept an echo's position since it came into view. That lasts until it stops, or has left that position for 0.3 s.
 A standing ghost is still published. No physical radar was tried.
+
+## A hidden cyclist
+
+A tester model broke the first version of this rule on real processes. A cyclist whom only the radar saw rode beside a car, and was absent from 226 of 240 results. Three of four right hooks then had no alarm.
+My sweep had cyclists, but none that kept pace with a car. An echo and its source must now both be motor vehicles. Since many radars call everything a car, a target within 6 m of a source below 8 m/s is kept too.
+An echo is also published from its third frame without a source. That gives back a third of the false alarms of side lobes, and second reflections have more alarms than before the rule, but fewer false objects.
+The likely cause is ghosts of vehicles that start or stop. Counting such frames against the echo, as the first attempt did, left 2.0 and 2.5 false objects.
 
 ## False objects amid clutter
 

@@ -6,7 +6,7 @@ import math
 import numpy as np
 import pytest
 
-from polefuse.constants import CAR
+from polefuse.constants import CAR, CYCLIST
 from tests.support.fusion.ambiguous_detections import create_path
 from tests.support.fusion.detection_site import Case, DetectionSite
 from tests.support.fusion.signal_traffic import STEP_S, RoadUser
@@ -74,4 +74,23 @@ def test_weak_car_that_draws_level_with_another_stays_published(lead_m):
     site = RadarUserSite(cars + weak_cars, weak_cars)
     site.run_until(site.convert_time(24))
     counts = site.count_errors(31)
+    assert counts["road_user"] > 100 and not counts["missed"]
+
+
+@pytest.mark.parametrize(
+    ("source_class", "label", "offset_m", "speed_m_s"),
+    [(CAR, CYCLIST, -7j, 9), (CAR, CAR, -4.5j, 6), (CYCLIST, CYCLIST, -5, 6)],
+)
+def test_weak_cyclist_who_keeps_pace_with_another_road_user_is_published(
+    source_class, label, offset_m, speed_m_s
+):
+    earlier = [
+        RoadUser(label, 1, step, create_path(-60 - 2j + offset_m, 10)[:240])
+        for step in (0, 60, 120)
+    ]
+    source = RoadUser(source_class, 1, 420, create_path(-40 - 2j, speed_m_s))
+    cyclist = RoadUser(label, 1, 420, create_path(-40 - 2j + offset_m, speed_m_s))
+    site = RadarUserSite([*earlier, source, cyclist], [cyclist])
+    site.run_until(site.convert_time(22))
+    counts = site.count_errors(28)
     assert counts["road_user"] > 100 and not counts["missed"]

@@ -35,9 +35,9 @@ then shrinks with the position's variance and with the doubt of `ranking`, which
 
 A sensor is confident of a slot that it has scored for about a second at 0.68 or more, or nearly as
 it scores its road users. The exception is a radar's possible echo (`echoes`): a slot that only it
-has, below its usual scores and below 0.77, that has always moved with an object that another sensor
-confirms. It lies behind that object, at the same range, or abreast as in a mirror. Misses count
-against an echo also where the other sensors have seen no traffic.
+has, below its usual scores and below 0.77, that has always moved with a vehicle that another sensor
+confirms. It lies behind that vehicle, at the same range, or abreast as in a mirror, and cannot be a
+cyclist. Misses count against an echo also where the other sensors have seen no traffic.
 
 A road user whom one sensor steadily scores at 0.5 or more is therefore published where no other
 sensor can see, and from about 0.7 anywhere. That takes two or three images, or up to about 12 s if

@@ -1,4 +1,4 @@
-"""Finds a radar's weak targets that only repeat another object.
+"""Finds a radar's weak targets that only repeat a motor vehicle.
 
 Their scores cannot show it, since a token resolves a radar's scores from 0.6 to 0.75 as one value.
 But an echo exists only with its source, whereas a road user travels beside another for a part of
@@ -24,11 +24,14 @@ _VELOCITY_TOLERANCE: Final = 0.35  # relative to the source's speed
 _REFLECTION_RANGE_M: Final = (2.0, 14.0)  # behind the source
 _MIN_LOBE_COSINE: Final = 0.8
 _MIN_MIRROR_OFFSET_M: Final = 4.0  # more than the width of a lane
+# Many radars call a cyclist a car, so a slot up to this speed and distance from a source is kept.
+_CYCLING_SPEED_M_S, _CYCLING_DISTANCE_M = 8.0, 6.0
 # A slot's echo_count is its frames with a source minus those without. At the lower limit, the slot
 # has moved on its own, and is not tested again. Nor is one that other sensors have followed, or
 # that a previous owner has published.
 _INDEPENDENT_COUNT: Final = -8
 _MAX_ECHO_COUNT: Final = 8
+_MAX_PARTED_COUNT: Final = 2  # consecutive frames without a source, since an alarm may be due
 _INDEPENDENT_SUPPORT: Final = 5.0
 
 
@@ -62,10 +65,16 @@ def _may_repeat(slot: Record, source: Record, radar_m: complex) -> bool:
 
 
 @internal_kernel
+def _may_be_cyclist(slot: Record, source: Record) -> bool:
+    is_near = measure_length(get_position(slot) - get_position(source)) < _CYCLING_DISTANCE_M
+    return bool(is_near and measure_length(_get_velocity(source)) < _CYCLING_SPEED_M_S)
+
+
+@internal_kernel
 def _is_weak_radar_target(state: ModelState, index: int) -> bool:
     belief, parameters = state.beliefs[index], state.parameters[0]
     owner = state.views[index, belief.owner_index]
-    if belief.corroboration > 0 or owner.sensor_row % SENSORS_PER_POLE == 0:
+    if belief.corroboration > 0 or belief.category or owner.sensor_row % SENSORS_PER_POLE == 0:
         return False
     real_mean = get_real_mean(state.sensors[owner.sensor_row], belief.category, parameters)
     return bool(owner.mean_log_odds <= min(real_mean - parameters.confidence_margin, _MAX_LOG_ODDS))
@@ -75,20 +84,24 @@ def _is_weak_radar_target(state: ModelState, index: int) -> bool:
 def update_echo(workspace: Workspace, state: ModelState, index: int) -> None:
     """Set is_echo if slot index moves, and has always done so with a source that others confirm."""
     slots, belief = workspace.table.slots, state.beliefs[index]
-    slot, belief.is_echo = slots[index], False
+    slot, was_echo, belief.is_echo = slots[index], belief.is_echo, False
     if belief.corroboration > _INDEPENDENT_SUPPORT or slot.seed_score >= 0.5:
         belief.echo_count = _INDEPENDENT_COUNT
     if belief.echo_count <= _INDEPENDENT_COUNT or not _is_weak_radar_target(state, index):
         return
     if measure_length(_get_velocity(slot)) < _MIN_SPEED_M_S:
         return
-    owner, has_source, is_corroborated = state.views[index, belief.owner_index], False, False
+    owner, has_source, is_explained = state.views[index, belief.owner_index], False, False
     pole = workspace.poles[owner.sensor_row // SENSORS_PER_POLE]
     count = find_neighbours(workspace.grid, slot.state[X], slot.state[Y], _SEARCH_RADIUS_M, 0.5)
     for other in workspace.grid.neighbours[:count]:
-        if other != index and _may_repeat(slot, slots[other], complex(pole.x_m, pole.y_m)):
+        is_vehicle = other != index and state.beliefs[other].category == 0
+        if is_vehicle and _may_repeat(slot, slots[other], complex(pole.x_m, pole.y_m)):
             has_source = True
-            is_corroborated |= state.beliefs[other].corroboration > 0
+            is_confirmed = state.beliefs[other].corroboration > 0
+            is_explained |= is_confirmed and not _may_be_cyclist(slot, slots[other])
     if owner.hit:
         belief.echo_count = min(belief.echo_count + 2 * has_source - 1, _MAX_ECHO_COUNT)
-    belief.is_echo = belief.echo_count > 0 and (is_corroborated or not has_source)
+        belief.parted_count = 0 if has_source else belief.parted_count + 1
+    is_explained |= not has_source and belief.parted_count <= _MAX_PARTED_COUNT and was_echo
+    belief.is_echo = belief.echo_count > 0 and is_explained

@@ -117,7 +117,7 @@ BELIEF_DTYPE: Final = np.dtype(
         ("miss_evidence", np.float32),  # of all views but the owner
         ("familiar_evidence", np.float32),  # the part of the views that are is_familiar, unlimited
         ("presumed_evidence", np.float32),  # miss_evidence, also of sensors that are no witnesses
-        ("echo_count", np.int32),
+        *((name, np.int16) for name in ("echo_count", "parted_count")),
         ("joint_frame", np.int32),  # the newest image with it and an enclosing vehicle
         ("real_probability", np.float32),
     ],
