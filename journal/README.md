@@ -521,18 +521,28 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 - [Bounded misses, and who is a witness](bounded-misses.md)
 - [The calibration problems K22 to K29, rerun](calibration-rows.md)
 - [What the observed area rests on](coverage-basis.md)
+- [The work that grows with datagrams, tokens and streams](datapath-cpu.md)
 - [Two processes with one node's identity](duplicate-nodes.md)
 - [How much a neighbouring intersection's tokens count](foreign-tokens.md)
+- [The cost of a frame's wake-ups](frame-wake-ups.md)
+- [Fusion: a profile by inlined function, with detections and without AVX-512](fusion-profile.md)
 - [Which ground does an image show?](hidden-ground.md)
+- [Where a large site breaks](limits-at-full-size.md)
 - [Map saves: conflicts, removals and outcomes](map-saves.md)
+- [The core that handles the network](network-core.md)
+- [Keeping an overload on time](overload-control.md)
 - [The testers' reproductions after 0.4.0](reproductions-after-0.4.0.md)
 - [A restore takes its site from the data, and additions after it get fresh IDs](restore-from-data.md)
 - [One wrong sensor of a pole, and the end of a knock](single-sensors-and-repairs.md)
 - [CI in stages](staged-ci.md)
+- [Commits beside an owner that stalls](stalled-owners.md)
 - [No outcome is served before two members can prove it](two-proofs.md)
 
 **Bugs:**
+[K64-skipped-frames](bug-K64-skipped-frames.md),
 [adapter-uses-a-stale-map](bug-adapter-uses-a-stale-map.md),
+[added-during-a-blocked-move](bug-added-during-a-blocked-move.md),
+[adopt-saves-doubtful-knock](bug-adopt-saves-doubtful-knock.md),
 [archive-A2-unavailable-map](bug-archive-A2-unavailable-map.md),
 [archive-A4-mixed-minute](bug-archive-A4-mixed-minute.md),
 [archive-A5-failing-minute](bug-archive-A5-failing-minute.md),
@@ -556,33 +566,43 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [chown-stops-backups](bug-chown-stops-backups.md),
 [clock-correction-pause](bug-clock-correction-pause.md),
 [clock-hides-frozen-picture](bug-clock-hides-frozen-picture.md),
+[clocks-behind-supersede-archive](bug-clocks-behind-supersede-archive.md),
+[closed-priority-request](bug-closed-priority-request.md),
 [clutter-marks-blind-spot-observed](bug-clutter-marks-blind-spot-observed.md),
 [cluttered-positions](bug-cluttered-positions.md),
 [conflict-rate-mixes-periods](bug-conflict-rate-mixes-periods.md),
 [counts-and-ranks](bug-counts-and-ranks.md),
+[crosswalks-and-buildings](bug-crosswalks-and-buildings.md),
 [deaf-primary-is-late](bug-deaf-primary-is-late.md),
 [deletion-stops-votes](bug-deletion-stops-votes.md),
 [dense-range-blinds-site](bug-dense-range-blinds-site.md),
 [detector-timers-restart](bug-detector-timers-restart.md),
 [distant-blind-lane-observed](bug-distant-blind-lane-observed.md),
 [driver-becomes-pedestrian](bug-driver-becomes-pedestrian.md),
+[early-abstain-read-from-a-peer](bug-early-abstain-read-from-a-peer.md),
+[edge-of-a-filled-gap](bug-edge-of-a-filled-gap.md),
 [editor-misreports-saves](bug-editor-misreports-saves.md),
 [empty-shard-silent-pole](bug-empty-shard-silent-pole.md),
+[epoch-change-in-every-frame](bug-epoch-change-in-every-frame.md),
 [excluded-pole-sole-view](bug-excluded-pole-sole-view.md),
 [fitted-bundle-lost-precision](bug-fitted-bundle-lost-precision.md),
+[floor-gives-one-grant](bug-floor-gives-one-grant.md),
 [future-quarter-not-superseded](bug-future-quarter-not-superseded.md),
 [gtfs-feeds](bug-gtfs-feeds.md),
 [hidden-ground-observed](bug-hidden-ground-observed.md),
+[history-read-from-saturated-replica](bug-history-read-from-saturated-replica.md),
 [image-held-until-next](bug-image-held-until-next.md),
 [import-skips-forgotten-sector](bug-import-skips-forgotten-sector.md),
 [knock-keeps-surveyed-field](bug-knock-keeps-surveyed-field.md),
 [last-result-lost](bug-last-result-lost.md),
 [locked-hole-stops-archiver](bug-locked-hole-stops-archiver.md),
+[lone-pole-knock-across-restarts](bug-lone-pole-knock-across-restarts.md),
 [long-detection-list](bug-long-detection-list.md),
 [long-vehicle-at-approach-end](bug-long-vehicle-at-approach-end.md),
 [long-wait-not-counted](bug-long-wait-not-counted.md),
 [lower-path-mtu](bug-lower-path-mtu.md),
 [malformed-tensors](bug-malformed-tensors.md),
+[map-saves-stall-moves](bug-map-saves-stall-moves.md),
 [map-set-erases-later-save](bug-map-set-erases-later-save.md),
 [map-set-misses-two-saves](bug-map-set-misses-two-saves.md),
 [map-set-removes-silently](bug-map-set-removes-silently.md),
@@ -595,12 +615,15 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [outage-abstains-lost](bug-outage-abstains-lost.md),
 [outdated-routes-filter-results](bug-outdated-routes-filter-results.md),
 [pages-misstate-their-content](bug-pages-misstate-their-content.md),
+[pause-counted-as-load](bug-pause-counted-as-load.md),
+[pole-change-on-the-frame-path](bug-pole-change-on-the-frame-path.md),
 [pole-clock-corrected-twice](bug-pole-clock-corrected-twice.md),
 [pole-declarations-overload-worker](bug-pole-declarations-overload-worker.md),
 [priority-and-signal-log](bug-priority-and-signal-log.md),
 [range-corrupts-neighbour](bug-range-corrupts-neighbour.md),
 [read-during-import-counts-as-corrupt](bug-read-during-import-counts-as-corrupt.md),
 [read-from-one-disk](bug-read-from-one-disk.md),
+[record-writing-counted-as-lag](bug-record-writing-counted-as-lag.md),
 [refill-deletes-another-sector](bug-refill-deletes-another-sector.md),
 [refused-copy-reported-as-fork](bug-refused-copy-reported-as-fork.md),
 [removed-pole-observes-with-node-down](bug-removed-pole-observes-with-node-down.md),
@@ -609,6 +632,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [restore-fails-on-shard](bug-restore-fails-on-shard.md),
 [restore-fails-on-unknown-member](bug-restore-fails-on-unknown-member.md),
 [restore-forgets-sector-directory](bug-restore-forgets-sector-directory.md),
+[restore-loses-maps](bug-restore-loses-maps.md),
 [restore-merges-two-intersections](bug-restore-merges-two-intersections.md),
 [restore-shortens-retention](bug-restore-shortens-retention.md),
 [revoked-token-after-a-peer-connects](bug-revoked-token-after-a-peer-connects.md),
@@ -619,9 +643,11 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [site-commands-discard-silently](bug-site-commands-discard-silently.md),
 [slow-detector-passes-calibrate](bug-slow-detector-passes-calibrate.md),
 [sole-witness-erased](bug-sole-witness-erased.md),
+[stale-phase](bug-stale-phase.md),
 [stale-status-after-a-change](bug-stale-status-after-a-change.md),
 [stretched-or-rotated-video](bug-stretched-or-rotated-video.md),
 [studies-outlive-a-revocation](bug-studies-outlive-a-revocation.md),
+[studies-server-limits](bug-studies-server-limits.md),
 [survey-displaces-camera](bug-survey-displaces-camera.md),
 [token-expiry-by-a-wrong-clock](bug-token-expiry-by-a-wrong-clock.md),
 [token-in-logs](bug-token-in-logs.md),
