@@ -18,7 +18,7 @@ def list_late_frames(workers, frames):
     ]
 
 
-@mark_known_issue("a frame in flight at the fault needs a takeover after 150 ms", False)
+@mark_known_issue("a frame in flight at the fault needs a takeover after 150 ms")
 def test_node_fault_among_overloaded_workers_is_on_time():
     workers = SharedWorkers()
     workers.set_cost_factor(2.0)
@@ -42,7 +42,7 @@ def test_first_seconds_of_an_overload_are_on_time():
     assert list_late_frames(workers, workers.run_frames(40)) == []
 
 
-@mark_known_issue("the abstains alone nearly fill the workers, so the backlog drains slowly", False)
+@mark_known_issue("the abstains alone nearly fill the workers, so the backlog drains slowly")
 def test_lasting_overload_of_twice_the_capacity_gives_abstains_on_time():
     workers = SharedWorkers()
     workers.set_cost_factor(3.3)
