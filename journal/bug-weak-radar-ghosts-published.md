@@ -48,9 +48,9 @@ But clutter and transient sources lose their odds with time, so misses only dela
 | Also in the decay of support and motion | 4.5, 2.90 | 9.4 |
 | Everywhere, which erases that road user | 4.5, 2.91 | 9.4 |
 | As in the third row, but up to 1.5 (chosen) | 4.5, 2.92 | 9.1 |
-| That, with [the lower rate of transient sources](bug-weak-detection-late-after-start.md) (shipped) | 5.0, 2.95 | 9.3 |
+| That, with [the lower rate of transient sources](bug-weak-detection-late-after-start.md) (reverted) | 5.0, 2.95 | 9.3 |
 
 So PETS did not rise from 4 to 10 through the misses. That came with [the fit's wider gates](bug-fitted-bundle-lost-precision.md), which gained 9 points of AP, and it is unchanged.
-Each figure is one run. Unfitted PETS moved between 26 and 36 without a pattern, from 31, and ended at 36.
+Each figure is one run. Unfitted PETS moved between 26 and 36 without a pattern, from 31, and is 28 in the chosen version.
 
 The 81 external scenes with correct surveys among seeds 5000 to 5095 have an error of 2.9%, 88.5% of the collisions warned and 19 false alarms an hour, before and after.
