@@ -330,3 +330,16 @@ A tester model accepted both, and noted that the first limit is also near the me
 
 - `test_node_fault_among_overloaded_workers_is_on_time` and `test_lasting_overload_of_twice_the_capacity_gives_abstains_on_time` are still expected failures, but may now pass. The first has passed with several nearly equal versions.
 - In the new saturated schedules only, `check_read_statuses` allows `NOT_YET` for a frame that is decided but not yet captured.
+
+Seven files left `known_issues/` after 3e5e9179, because their bugs were fixed. The same tester model found their tests as strict or stricter. Apart from `test_studies.py`, whose replacements are listed above, the tests kept their names:
+
+| File | Its tests are now in |
+|---|---|
+| `test_bus_priority.py` | `adapters/test_priority.py`, `adapters/test_schedule.py` |
+| `test_forgotten_declarations.py` | `sector/test_coverage_basis.py` |
+| `test_grant_floor.py` | `planner/test_grant_floor.py` |
+| `test_plain_asphalt.py` | `camera/test_plain_asphalt.py` |
+| `test_radar_ghosts.py` | `fusion/test_radar_ghosts.py` |
+| `test_studies_server.py` | `dashboard/test_study_limits.py` |
+
+The schedules' checker now allows `NOT_YET` for a frame that a saturated worker has decided before its capture. Only the schedules that were given saturated workers can reach that, and those are new. The model that led the work read this change, which it had not written.
