@@ -23,7 +23,7 @@ By the traces, 0.5% of the frames were late and 1.3% shed. Steal hides what each
 | One archiver, with an empty kernel cache | It was still compiling after 30 s, at 340 MB. With a cache and 270 scripted shards, it resumes all in 2.6 s and 240 MB. |
 | `status` | 1.9 s |
 | `site set-budget` | The nodes had it after 15 s, and the command ended after 38 s. |
-| `map set` of 123 MB | 115 s, of which 78 were 270 uploads in turn. It now sends eight at a time. |
+| `map set` of 123 MB | 115 s, of which 78 were 270 uploads in turn. With eight at a time, it took 37 s, and the uploads 16. That was on other VMs, during a final reread, so it is not the gain alone. |
 | `map get` | 21 s |
 | `site rebalance --measure-s 5` | The nodes had it after 22 s, as the load ended. Of 147 awaited replicas, 37 still copied history 95 s later, when we stopped. |
 | Five of 170 `ntcip --shard` processes, reading 13,500 files | Each of their 393 mock controllers was written within 7.4 s. A process took 0.6 to 0.7 cores and 160 MB once the map had arrived, so a city needs about 110 cores, without standbys. |

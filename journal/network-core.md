@@ -34,8 +34,10 @@ Totals cannot be compared between such runs, but the cores within one run can. T
 | Equal cores, 30 s with a zone paused | 12% | 44% | 37, 12 ms |
 | Another per zone, the same VMs and fault | 9% | 34% | 40, 12 ms |
 | Another per zone, the same VMs, 210 s without a fault | 4% | 11% | 47, 17 ms |
+| Another per zone, `eaf6966d`, 192 s of two runs, all servers | 5% and 5% | 50% and 43% | 44, 13 and 50, 12 ms |
 
-The core is as slow as before, but role balancing now moves primaries off it. That takes longer than the 30 s of the two middle rows, which do not show a gain.
+The core is as slow as before, but role balancing now moves primaries off it. That takes longer than the 30 s of the second and third rows, which do not show a gain.
+The last row compares with the first, and shows that half of the problem remains.
 
 **Cost.** Three times as many shards have one replica on that core, whose votes are slower. We did not measure that apart.
 

@@ -253,7 +253,7 @@ The VMs were a mix of Zen 3 and Zen 4, and AVX-512 was masked on all, so CPU tim
 - The zone's return made more frames late than its loss: 69 against 47, in 10 s each.
 
 **Why load machines lag.** Four had 8 to 45% steal for minutes, after 0 to 4% in the rehearsal, so a choice of machines cannot prevent it. The fifth, and one of the rehearsal, never lagged:
-the generator [counted the writing of its records as lag](bug-record-writing-counted-as-lag.md).
+the generator [counted time after the end of the run as lag](bug-record-writing-counted-as-lag.md).
 
 ### Which core a worker gets
 
@@ -262,3 +262,67 @@ Two groups of three servers with a sixth of the site each have the same load per
 
 Question: those small sites had less work on the network's cores, and too much steal to tell. Does another core per zone help at full size? And what do the archive, a city's map, the adapters
 and site changes take there, and cost the frames? Each depends on all 270 shards and 18 servers being under load.
+
+[The cores](network-core.md) and [the operations](limits-at-full-size.md) have their own entries. That set of Zen 4 VMs had the most steal that we have seen. Both of its runs lasted 55 s with a zone paused for 30 s, on `89566562`, and both are **invalid**.
+
+| Cores | Steal of the 12 survivors during the pause: mean, worst three | Late or missing, of 7.4 million | `overload` and `failover` abstains | Load machines that lagged, of 30 | Highest lag at p99 |
+|---|---|--:|--:|--:|--:|
+| Equal | 24%; 63, 57, 51 | 21% | 16% | 6 | 118 ms |
+| Another per zone | 10%; 61, 24, 11 | 8.9% | 5.3% | 5 | 494 ms |
+
+## After the work on overload, survivors and CPU time
+
+Question: the same as in the last section, for `eaf6966d`, which also has three sectors per shard.
+
+We took the first 18 server VMs as they came. All were Zen 3, without AVX-512. Two runs of 300 s used seeds 46102 and 46103, with the same zone off for 60 s from 108 and 102 s, and one server returning empty.
+Each used 40 of 45 load VMs: first those with the least steal while compiling, and then those that had lagged least. **Both runs are invalid.**
+
+| | First run | Second run | Limit or target |
+|---|--:|--:|--:|
+| Steal of the servers: mean and worst | 6%, 23% | 6%, 42% | |
+| Load machines that lagged, of 40 | 2 | 7 | 0 |
+| Lag of the poles at p99 on the median and the worst machine, ms | 12, 91 | 15, 127 | 50 |
+| Late or missing, of 40.5 million | 67,025, or 0.17% | 452,175, or 1.1% | 0 |
+| The same on the valid load machines | 0.16% | 1.1% | |
+| Late before the loss, during it, in the next 35 to 40 s, and later | 7,675; 19,050; 34,275; 6,025 | 5,775; 411,675; 31,050; 3,675 | |
+| Never streamed | 0 | 10,975 | 0 |
+| `overload` and `failover` abstains | 0.27% | 0.84% | Under 0.1% |
+| Lost or different, in 122 million rereads | 0 | 0 | 0 |
+| Latency at the subscribers: median, p99 and slowest, ms | 97, 190, 560 | 101, 249, 2,592 | 51, 131 |
+| CPU time per result, ms | 0.40 | 0.41 | 0.15 |
+
+The next tables are of the first run. Without the zone, the second differs in its tail: half, 90% and all machines had published after 172, 244 and 277 ms, and the slowest 1% spent 531 ms in their commit.
+
+| Phase ends, ms after capture | After the return: p50 | p99 | Half of the machines | 90% | Last | Without the zone: p50 | p99 | Half | 90% | Last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Uploads collected | 54 | 120 | 103 | 117 | 126 | 43 | 122 | 104 | 121 | 130 |
+| Fused and proposed | 72 | 140 | 120 | 137 | 149 | 63 | 146 | 123 | 144 | 156 |
+| Published, under 1 ms after the commit | 93 | 173 | 142 | 164 | 185 | 91 | 190 | 154 | 183 | 197 |
+
+| Mean ms of a shard's frame | After the return: fastest 90% | Slowest 1% | Without the zone: fastest 90% | Slowest 1% |
+|---|--:|--:|--:|--:|
+| Planned wait for the radio | 43 | 58 | 41 | 56 |
+| Further wait for uploads, the relay or the worker | 12 | 57 | 4 | 53 |
+| Fusion of 75 intersections | 18 | 30 | 19 | 34 |
+| Commit, and at most this much of it on disks | 21, 6 | 49, 24 | 26, 8 | 70, 24 |
+| During all that, the author's worker was runnable without a core | 10 | 55 | 18 | 88 |
+
+| Share of the servers' cores | Computing | System calls | Tunnel and other programs | Steal | Disk wait | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| After the return | 35% | 5% | 18% | 5% | 1% | 38% |
+| Without the zone | 44% | 6% | 18% | 5% | 1% | 28% |
+
+**Why the last were last: a slow machine.** In 90% and 98% of the late frames, one of the shard's servers had over 20% steal in that second, or a stall. That was so for 25% of all frames. In the first run, 40% of the late frames came in three seconds
+just after the zone's return, when a survivor had 41 to 49% steal. In the second, one survivor had about 60% and no idle time in the worst seconds of the loss, and was a replica of nearly every frame that was late then.
+
+The CPU time per result fell from 0.49 to 0.40 ms since `3e5e9179`, on VMs that are no faster. The VMs and their steal differ, so these runs show neither a gain nor a loss in late results. Release 0.4.0's 0.014% came with no survivor above 17% steal.
+
+**What stands in the way.**
+
+1. **Without a zone, each shard needs both of its survivors on time.** With two thirds of its CPU time gone, a server has too little even for its votes: the voter waited 710 ms for a core in the second run's slowest 1%. No role can be moved away from it,
+   since the only remedy is another replica, and replicas do not move by themselves. With the zone up, the last 70 s of that run had 7 late frames of 126,000.
+2. **The servers are 72% busy without the zone,** so steal of 30% saturates one. Their own work is 2.7 times the limit. Fusion is the largest part, at 0.24 ms of elapsed time per result, and the tunnel adds a third.
+3. **The network's core** fuses 5% of the frames, and still has 43 to 50% of the shed results.
+4. **A typical frame takes 93 ms against a limit of 51:** 10 more for the radio, 7 for the relay, 16 for fusing three sectors, and 10 for the commit.
+5. **No full-size run has been valid.** In these two, 1 and 5 load machines had 13 to 31% steal. Three others reported lag only because [the generator slept past the end of the run](bug-record-writing-counted-as-lag.md).
+   A machine's steal in one run did not predict the next, so choosing machines does not help. At these rates, about one run in twenty would be valid. All three runs with two load machines were, and three of nine with five.
