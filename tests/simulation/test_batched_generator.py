@@ -14,8 +14,8 @@ from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.pole.views import ViewMonitor
 from polefuse.simulation import pole_fleet
+from polefuse.simulation.batched import host
 from polefuse.simulation.batched.fleet import BatchedFleet
-from polefuse.simulation.batched.host import run_batched_poles
 from polefuse.simulation.batched.shared_world import TrackedViewRing, group_sectors
 from polefuse.simulation.preparation import create_world
 from polefuse.simulation.radio.datagrams import LOST_NS, concatenate_datagrams
@@ -134,8 +134,24 @@ def test_writing_the_records_after_the_run_is_no_lag(monkeypatch):
 
     records, queue = RecordBuffer(), Mock(finish_producer=take_one_second)
     rings = dict.fromkeys((0, 1), Mock())
-    run_batched_poles(contexts, rings, FaultBoard(), queue, dict.fromkeys((0, 1), records))
+    host.run_batched_poles(contexts, rings, FaultBoard(), queue, dict.fromkeys((0, 1), records))
     assert records.get_table("generator_lag")["lag_ns"].to_pylist() == [0, 0]
+
+
+def test_poles_without_further_work_wake_at_the_end_of_the_run(monkeypatch):
+    scenario = parse_scenario({"site": {"intersections": 1}})
+    (context,) = build_virtual_contexts(scenario, load_bundle(scenario.model.bundle))
+    clock = Mock(return_value=context.end_ns - 10 * MILLISECOND_NS)
+    monkeypatch.setattr(SectorContext, "read_time_ns", clock)
+    monkeypatch.setattr(BatchedFleet, "take_datagrams", lambda *_: None)
+
+    def advance_clock(duration_s):
+        clock.return_value += round(duration_s * SECOND_NS)
+
+    monkeypatch.setattr(host, "time", Mock(monotonic_ns=clock, sleep=advance_clock))
+    records = RecordBuffer()
+    host.run_batched_poles([context], {0: Mock()}, FaultBoard(), Mock(), {0: records})
+    assert max(records.get_table("generator_lag")["lag_ns"].to_pylist()) <= STEP_NS
 
 
 def test_slow_sensors_are_refused():

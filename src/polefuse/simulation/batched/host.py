@@ -98,9 +98,10 @@ def run_batched_poles(
         )
         for context in contexts
     ]
-    while contexts[0].read_time_ns() < contexts[0].end_ns:
+    while (remaining_ns := contexts[0].end_ns - contexts[0].read_time_ns()) > 0:
         start_ns = time.monotonic_ns()
         wait_ns = max(min([host.run_due_work() for host in hosts]), DELIVERY_INTERVAL_NS)
+        wait_ns = min(wait_ns, remaining_ns)  # After the last step, no timer may be due for 1 s.
         time.sleep(max(start_ns + wait_ns - time.monotonic_ns(), 0) / SECOND_NS)
     # The run may have ended during a stall of this process. Writing the records afterwards is none.
     for host in hosts:
