@@ -591,6 +591,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [gtfs-feeds](bug-gtfs-feeds.md),
 [hidden-ground-observed](bug-hidden-ground-observed.md),
 [history-read-from-saturated-replica](bug-history-read-from-saturated-replica.md),
+[history-write-without-a-manifest](bug-history-write-without-a-manifest.md),
 [image-held-until-next](bug-image-held-until-next.md),
 [import-skips-forgotten-sector](bug-import-skips-forgotten-sector.md),
 [knock-keeps-surveyed-field](bug-knock-keeps-surveyed-field.md),
