@@ -19,6 +19,4 @@ A backup of an earlier release has no index, but gets one at the first start, wh
 
 **Tests.** `test_restore_takes_retention_sectors_and_members_from_the_data`, on real processes, and `test_maps_come_from_the_later_revision_or_the_only_one`.
 
-**Open: a node change before the restore.** A tester model ran `site add-node` on a site file that was one map save old, as the manual says for a server whose address is gone. That gave the file the revision number of the save,
-so the restore kept the old map without a word. `merge_epochs` compares a sector's settings in the same way. The numbers belong to different branches, so the data must name a checksum of the lineage.
-That changes a stored format, and no fix was tried. `test_node_change_before_a_restore_does_not_hide_a_later_map` is expected to fail.
+[A node change before the restore](bug-node-change-hides-later-settings.md) defeated this at first.

@@ -21,7 +21,7 @@ The restore read them only after it had started the generation, only for the sec
 
 The rules are in `admin/restored_site.py`:
 
-- An epoch with a higher revision than the file replaces its sector's settings. The replicas and bundles stay the file's, since those are the ones that are known to be present.
+- An epoch with a higher revision than the file replaces its sector's settings. The replicas stay the file's. [Node changes do not count](bug-node-change-hides-later-settings.md) towards its revision.
 - A sector that the file lacks is added. Its map is not in the epoch, and comes from [an index](bug-restore-loses-maps.md).
 - Unknown members count as removed and destroyed. They cannot run without an entry in the site, and their volumes can be imported.
 - The retention period is the longer of the file's and the newest epoch's, **also if the file is later**. Comparing revisions was the first idea, but `add-node` before a restore raises the file's revision

@@ -6,7 +6,7 @@ from typing import Final
 POLE_PROTOCOL_VERSION: Final = 6
 PREVIOUS_POLE_PROTOCOL_VERSIONS: Final = (4, 5)  # accepted too; they ignore the end of a HelloReply
 LEGACY_POLE_PROTOCOL_VERSION: Final = 3  # nodes accept it too; it differs in the upload cipher
-PEER_PROTOCOL_VERSION: Final = 6  # also covers the configuration and the admin endpoints
+PEER_PROTOCOL_VERSION: Final = 7  # also covers the configuration and the admin endpoints
 
 MILLISECOND_NS: Final = 1_000_000
 SECOND_NS: Final = 1_000_000_000

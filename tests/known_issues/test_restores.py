@@ -1,10 +1,7 @@
 """What a restore cannot know."""
 
-from msgspec.structs import replace
-
-from polefuse.admin.restored_site import merge_epochs
 from polefuse.config.access import AccessList
-from polefuse.config.configuration import Configuration, SectorEpoch
+from polefuse.config.configuration import Configuration
 from polefuse.config.intersection_ids import find_start_id
 from polefuse.config.pole_table import add_pole_table
 from tests.support.known_issues import mark_known_issue
@@ -22,15 +19,3 @@ def test_addition_after_a_restore_gets_no_forgotten_ids(tmp_path):
     restored = Configuration(site, AccessList()).start_generation(AccessList(), 0).site
     forgotten, added = add_sector(site, "Elm"), add_sector(restored, "Oak")
     assert added.id != forgotten.id and added.used_pole_ids != forgotten.used_pole_ids
-
-
-@mark_known_issue("the restore compares the revision numbers of different branches")
-def test_node_change_before_a_restore_does_not_hide_a_later_map():
-    site = build_test_site(1, 1, build_nodes(3))
-    saved_revision, map_hash = site.revision + 1, "b" * 32
-    epoch = SectorEpoch(
-        saved_revision, site.sectors[0], 1, frozenset(range(3)), map_hash, saved_revision
-    )
-    assert merge_epochs(site, [epoch]).map_hashes == ((0, map_hash),)
-    with_node = replace(site, nodes=tuple(build_nodes(4)), revision=saved_revision)
-    assert merge_epochs(with_node, [epoch]).map_hashes == ((0, map_hash),)

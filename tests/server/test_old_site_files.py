@@ -5,7 +5,8 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from polefuse.admin.restored_site import describe_merge, merge_epochs
+from polefuse.admin.restored_site import describe_merge, has_later_settings, merge_epochs
+from polefuse.config import site_edits
 from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration, SectorEpoch
 from polefuse.config.intersection_ids import find_start_id, may_have_former_results
@@ -14,8 +15,11 @@ from polefuse.config.pole_edits import (
     record_removals,
     remove_intersections,
     remove_poles,
+    replace_poles,
 )
+from polefuse.config.revisions import has_same_settings, is_decided, seal_revision
 from polefuse.config.site import merge_sectors
+from polefuse.config.site_file import format_site, parse_site
 from polefuse.errors import InputError
 from polefuse.maps.index import read_map_index, update_map_index
 from tests.support.maps import build_feature, build_rectangle, format_collection
@@ -44,6 +48,7 @@ def build_epochs(site):
             site.resolve_ranges(fill_empty_sector(sector)),
             site.retention_frames,
             frozenset(sector.node_ids),
+            routing=site.routing,
         )
         for sector in site.sectors
     ]
@@ -104,6 +109,67 @@ def test_maps_come_from_the_later_revision_or_the_only_one(tmp_path, revision, e
         for item in build_epochs(LATER)
     ]
     assert dict(merge_epochs(old, epochs).map_hashes) == expected_hashes
+
+
+def read_data(path, site):
+    index = read_map_index(path)
+    return [
+        replace(item, map_hash=index.map_hashes.get(item.sector.id), map_revision=index.revision)
+        for item in build_epochs(site)
+    ]
+
+
+def change_nodes(site, path, change_count):
+    """Add a node and replace another with it, and index the maps as a running node does."""
+    edits = [
+        lambda site: site_edits.add_node(site, "n3", "127.0.0.1", 9000, 1),
+        lambda site: site_edits.replace_node(site, "0", "n3", destroyed=True),
+    ]
+    for edit in edits[:change_count]:
+        site = parse_site(format_site(seal_revision(edit(site), site)))
+        update_map_index(path, site)
+    assert is_decided(site)
+    return site
+
+
+BASE = seal_revision(replace(LATER, map_hashes=((0, "a" * 32),), range_m=100.0))
+CHANGES = {
+    "map": lambda site: replace(site, map_hashes=((0, "b" * 32),)),
+    "cleared map": lambda site: replace(site, map_hashes=()),
+    "pose": lambda site: replace_poles(site, [replace(site.sectors[0].poles[0], heading_deg=7.0)]),
+    "removal": lambda site: record_removals(site, remove_intersections(site, [1])),
+    "budget": lambda site: site_edits.set_budget(site, "0", 3.0),
+    "range": lambda site: site_edits.set_range(site, 40.0, ["0"]),
+    "routing": lambda site: replace(site, routing="spread"),
+    "bundle": lambda site: site_edits.set_bundle(site, site.sectors, "c" * 32, "d" * 32),
+}
+
+
+@pytest.mark.parametrize("change_count", [0, 1, 2])
+@pytest.mark.parametrize("name", CHANGES)
+def test_node_changes_before_a_restore_hide_no_later_setting(tmp_path, name, change_count):
+    later = seal_revision(CHANGES[name](BASE), BASE)
+    update_map_index(tmp_path, later, had_maps=True)
+    site = change_nodes(BASE, tmp_path, change_count)
+    epochs = read_data(tmp_path, later)
+    merged = merge_epochs(site, epochs)
+    assert has_same_settings(merged, later) and merged.nodes == site.nodes
+    assert [item.replicas for item in merged.sectors] == [item.replicas for item in site.sectors]
+    assert has_later_settings(site, epochs) and [*describe_merge(site, merged)]
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_node_changes_in_the_data_hide_no_setting_of_the_site_file(tmp_path, name):
+    data = change_nodes(BASE, tmp_path, 1)
+    site = seal_revision(CHANGES[name](data), data)
+    assert merge_epochs(site, read_data(tmp_path, data)) == site
+    later = change_nodes(site := seal_revision(CHANGES[name](BASE), BASE), tmp_path, 2)
+    assert not has_later_settings(site, read_data(tmp_path, later))
+
+
+def test_bundle_that_no_node_has_is_not_taken_from_the_data():
+    later = seal_revision(CHANGES["bundle"](BASE), BASE)
+    assert merge_epochs(BASE, build_epochs(later), lambda key: key == "d" * 32) == BASE
 
 
 def test_forgotten_sector_with_reused_ids_is_refused():
@@ -167,6 +233,26 @@ def test_restore_takes_retention_sectors_and_members_from_the_data(cluster, monk
     assert b"crosswalk" in cluster.fetch(cluster.get_urls(1)[0], "/v1/map")[1]
     assert cluster.receive_results(cluster.get_urls(1)[0], added_id, 5)
     assert_results_reread(cluster, cluster.site.get_node("n2").get_api_url(), added_id, results)
+
+
+@pytest.mark.processes
+def test_restore_after_node_changes_takes_pose_and_bundle_from_the_data(cluster, monkeypatch):
+    shutil.copytree(cluster.directory.path, cluster.path / "site-early")
+    cluster.run_command("site", "set-bundle", "dense")
+    cluster.run_command("site", "move-pole", "id:0", "--heading", 7)
+    expected_sectors = cluster.site.sectors
+    create_copies(cluster)
+    replace_directory(cluster, "site-copy", "site-early")
+    for name in NAMES:
+        (cluster.path / f"{name}-copy/configuration.json").unlink()
+    replace_machines(cluster, monkeypatch)
+    for name in ("n3", "n4"):
+        cluster.run_command("site", "add-node", name, f"127.0.0.1:{find_free_port()}")
+    refusal = cluster.run_command("site", "set-budget", "0", 3, expected_status=1)
+    assert "later settings" in refusal.stderr
+    assert "later settings of sector" in restore_site(cluster)
+    assert cluster.site.sectors == expected_sectors
+    assert cluster.receive_results(cluster.get_urls()[0], 0, 5)
 
 
 @pytest.mark.processes

@@ -12,12 +12,14 @@ from polefuse.admin.cluster_client import ClusterClient, ClusterError
 from polefuse.admin.cluster_view import ClusterView
 from polefuse.admin.histories import is_bootstrapped
 from polefuse.admin.proposer import ConfigurationProposer
+from polefuse.admin.restored_site import has_later_settings
 from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration
 from polefuse.config.revisions import (
     choose_revision,
     descends_from,
     has_abandoned,
+    has_same_settings,
     is_decided,
     seal_released_revision,
 )
@@ -293,6 +295,8 @@ class SiteConnection:
         report_decision: Callable[[], None] = lambda: None,
     ) -> None:
         """Decide proposed, and wait until a quorum uses it. Raise OvertakenError if it loses."""
+        if view.awaits_restore and not has_same_settings(proposed.site, self.site):
+            self._require_current_settings(view)
         proposer = self.create_proposer(view)
         decided = proposer.decide_successor(proposed)
         failures = self.client.push_configuration(
@@ -311,6 +315,14 @@ class SiteConnection:
             if node in self.site.nodes and node not in holders:
                 self.report(f"Node {node.name} will fetch the change later ({failure.message})")
         self.use_configuration(proposed)
+
+    def _require_current_settings(self, view: ClusterView) -> None:
+        """Raise ClusterError if a change of the settings would hide later ones from a restore."""
+        if has_later_settings(self.site, self.client.fetch_epochs(list(view.statuses))):
+            raise ClusterError(
+                "the data directories have later settings than site revision "
+                f"{self.site.revision}, so nothing was changed; run `polefuse site restore` first"
+            )
 
     def _fetch_newest_configuration(self, view: ClusterView) -> Configuration:
         checksums = {node: status.configuration_checksum for node, status in view.statuses.items()}

@@ -17,6 +17,7 @@ from polefuse.config.site_file import SiteHeader, format_site
 from polefuse.errors import InputError
 
 _MAX_LISTED_LINE_COUNT: Final = 20
+_UNLISTED_PREFIXES: Final = ("revision ", "lineage ", "settings_revision ", "#")
 
 
 def is_unknown_revision(running: Site, header: SiteHeader) -> bool:
@@ -63,7 +64,7 @@ def has_diverged_site_file(connection: SiteConnection) -> bool:
 def describe_discarded_lines(discarded: Site, kept: Site) -> str:
     """Return the lines of the site file of discarded that the one of kept lacks, indented."""
     lines = Counter(format_site(discarded).splitlines()) - Counter(format_site(kept).splitlines())
-    texts = [line.strip() for line in lines if not line.startswith(("revision ", "lineage ", "#"))]
+    texts = [line.strip() for line in lines if not line.startswith(_UNLISTED_PREFIXES)]
     if (count := len(texts) - _MAX_LISTED_LINE_COUNT) > 0:
         texts[_MAX_LISTED_LINE_COUNT:] = [f"and {count} more"]
     return "".join(f"\n  {text}" for text in texts if text)

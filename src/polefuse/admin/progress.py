@@ -69,7 +69,8 @@ def ignore_map_saves(previous: Site | None, newest: Site) -> Site:
     """
     if previous is None:
         return newest
-    fields = {name: getattr(previous, name) for name in ("revision", "lineage", "map_hashes")}
+    names = "revision", "lineage", "settings_revision", "map_hashes"
+    fields = {name: getattr(previous, name) for name in names}
     return previous if replace(newest, **fields) == previous else newest
 
 

@@ -5,6 +5,7 @@ another restore has come first. Nothing that the nodes or the site directory lac
 """
 
 import contextlib
+import functools
 import time
 from collections.abc import Callable, Collection, Iterator
 from http import HTTPStatus
@@ -93,7 +94,10 @@ class SiteRestore:
         self._statuses = self._wait_for_nodes(connection.site)
         self._generations = self._validate_volumes()
         epochs = connection.client.fetch_epochs(list(self._statuses))
-        self._base, self._site = connection.site, merge_epochs(connection.site, epochs)
+        has_bundle = functools.cache(
+            lambda key: bool(connection.client.find_bundle(self._statuses, key))
+        )
+        self._base, self._site = connection.site, merge_epochs(connection.site, epochs, has_bundle)
         sectors = self._site.sectors
         if len(sectors) > len(self._base.sectors):  # Their members are needed too.
             self._statuses = self._wait_for_nodes(self._site)

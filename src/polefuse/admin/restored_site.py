@@ -4,13 +4,22 @@ The file may predate the data, and a change may have run while the backups were 
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
 from polefuse.config.configuration import SectorEpoch
 from polefuse.config.placement import place_sectors
-from polefuse.config.site import SECONDS_PER_DAY, Intersection, Replica, Sector, Site, merge_sectors
+from polefuse.config.revisions import get_settings_revision, has_same_settings
+from polefuse.config.site import (
+    DEFAULT_RANGE_M,
+    SECONDS_PER_DAY,
+    Intersection,
+    Replica,
+    Sector,
+    Site,
+    merge_sectors,
+)
 from polefuse.config.site_validation import validate_site
 from polefuse.constants import FRAMES_PER_SECOND, REPLICA_COUNT
 from polefuse.errors import InputError
@@ -21,20 +30,28 @@ def select_newest_epochs(epochs: Iterable[SectorEpoch]) -> dict[int, SectorEpoch
     return {item.sector.id: item for item in sorted(epochs, key=lambda item: item.revision)}
 
 
-def merge_epochs(site: Site, epochs: Collection[SectorEpoch]) -> Site:
-    """Return site with the sectors, later settings and maps, IDs and retention period of epochs."""
+def merge_epochs(
+    site: Site, epochs: Collection[SectorEpoch], has_bundle: Callable[[str], bool] = lambda _: True
+) -> Site:
+    """Return site with the sectors, later settings and maps, IDs and retention period of epochs.
+
+    A sector of site keeps its bundles unless has_bundle holds for each hash that its epoch adds.
+    """
     if not epochs:
         return site
     newest, sectors = select_newest_epochs(epochs), []
+    settings_revision = get_settings_revision(site)
     for sector in site.sectors:
         epoch = newest.pop(sector.id, None)
-        if epoch and epoch.revision > site.revision:
-            # The nodes that run, and the bundles that they have, are those of site.
+        if epoch and epoch.revision > settings_revision:
+            hashes = epoch.sector.bundle_hashes
+            has_bundles = all(map(has_bundle, {*hashes} - {*sector.bundle_hashes}))
+            # The nodes that run are those of site.
             sector = replace(
                 _extract_sector(site, epoch),
                 replicas=sector.replicas,
                 retiring=sector.retiring,
-                bundle_hashes=sector.bundle_hashes,
+                bundle_hashes=hashes if has_bundles else sector.bundle_hashes,
             )
         sectors.append(sector)
     sectors += (_place_sector(site, _extract_sector(site, newest[key])) for key in sorted(newest))
@@ -47,10 +64,12 @@ def merge_epochs(site: Site, epochs: Collection[SectorEpoch]) -> Site:
         removed_node_ids=(*site.removed_node_ids, *unknown_ids),
         destroyed_node_ids=(*site.destroyed_node_ids, *unknown_ids),
     )
+    latest = max(epochs, key=lambda epoch: epoch.revision)
+    if latest.revision > settings_revision:
+        merged = replace(merged, routing=latest.routing)
     # A deletion is final, so not even a later revision of site shortens the period.
-    retention_frames = max(epochs, key=lambda epoch: epoch.revision).retention_frames
-    if retention_frames > site.retention_frames:
-        retention_days = retention_frames / (SECONDS_PER_DAY * FRAMES_PER_SECOND)
+    if latest.retention_frames > site.retention_frames:
+        retention_days = latest.retention_frames / (SECONDS_PER_DAY * FRAMES_PER_SECOND)
         merged = replace(merged, retention_days=retention_days)
     try:
         validate_site(merged)
@@ -65,13 +84,21 @@ def merge_epochs(site: Site, epochs: Collection[SectorEpoch]) -> Site:
     return merged
 
 
+def has_later_settings(site: Site, epochs: Collection[SectorEpoch]) -> bool:
+    """Return whether epochs are of a later revision, from which merge_epochs takes a setting."""
+    revision = max((max(item.revision, item.map_revision) for item in epochs), default=0)
+    return revision > get_settings_revision(site) and not has_same_settings(
+        site, merge_epochs(site, epochs)
+    )
+
+
 def _merge_maps(site: Site, epochs: Collection[SectorEpoch]) -> tuple[tuple[int, str], ...]:
     """Return site.map_hashes with the maps of later revisions, and of the sectors that it lacks."""
     hashes: dict[int, str | None] = dict(site.map_hashes)
     known_ids = {sector.id for sector in site.sectors}
     for epoch in sorted(epochs, key=lambda item: item.map_revision):
         is_new = epoch.sector.id not in known_ids
-        if epoch.map_revision > site.revision or (is_new and epoch.map_hash):
+        if epoch.map_revision > get_settings_revision(site) or (is_new and epoch.map_hash):
             hashes[epoch.sector.id] = epoch.map_hash
     return tuple(sorted((key, value) for key, value in hashes.items() if value))
 
@@ -83,6 +110,8 @@ def describe_merge(site: Site, merged: Site) -> Iterator[str]:
             f"The data has retention_days = {merged.retention_days:g}, which replaces the site "
             f"file's {site.retention_days:g}"
         )
+    if merged.routing != site.routing:
+        yield f"The data has routing = {merged.routing!r}, which replaces {site.routing!r}"
     previous = {sector.id: sector for sector in site.sectors}
     remapped_ids = {key for key, _ in {*site.map_hashes} ^ {*merged.map_hashes}}
     for sector in merged.sectors:
@@ -101,9 +130,15 @@ def describe_merge(site: Site, merged: Site) -> Iterator[str]:
 
 def _extract_sector(site: Site, epoch: SectorEpoch) -> Sector:
     """Invert fill_empty_sector and Site.resolve_ranges for the sector of epoch."""
+    versions = (item for item in site.sectors if item.id == epoch.sector.id)
+    known = {item.id: item for version in versions for item in version.intersections}
 
     def extract_intersection(item: Intersection) -> Intersection:
-        return replace(item, range_m=None) if item.range_m == site.range_m else item
+        range_m, old = item.range_m or DEFAULT_RANGE_M, known.get(item.id)
+        if old and site.get_range_m(old) == range_m:
+            return replace(item, range_m=old.range_m)
+        is_default = range_m == (site.range_m or DEFAULT_RANGE_M)
+        return replace(item, range_m=None if is_default else range_m)
 
     sector = epoch.sector
     items = (x for x in sector.intersections if x.id not in sector.removed_intersection_ids)

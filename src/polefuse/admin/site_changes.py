@@ -19,6 +19,7 @@ from polefuse.config.access import exclude_intersections
 from polefuse.config.configuration import Configuration, validate_change
 from polefuse.config.migration import plan_next_step
 from polefuse.config.pole_edits import assign_key_salts, record_removals
+from polefuse.config.revisions import has_same_settings
 from polefuse.config.site import Site, count_radio_sectors
 from polefuse.errors import InputError
 
@@ -37,7 +38,7 @@ def change_site(
     target = replace(target, sectors=sectors, generation=current.generation)
     validate_change(current, target)
     # A restore may first need a dead node replaced.
-    if target.nodes == current.nodes or _omit_placement(target) != _omit_placement(current):
+    if target.nodes == current.nodes or not has_same_settings(target, current):
         connection.require_data_volume(connection.fetch_view())
     _validate_bundles(connection, target)
     if target.map_hashes != current.map_hashes:
@@ -68,13 +69,6 @@ def change_site(
         _require_current_site(connection)
     with report_as_applied():
         save_directory(connection)
-
-
-def _omit_placement(site: Site) -> Site:
-    """Return the part of site that no addition, removal or replacement of a node changes."""
-    sectors = tuple(replace(sector, replicas=(), retiring=()) for sector in site.sectors)
-    site = replace(site, nodes=(), removed_node_ids=(), destroyed_node_ids=(), zone_links=())
-    return replace(site, sectors=sectors, revision=1, lineage=())
 
 
 def _reset_inherited_credentials(connection: SiteConnection, target: Site) -> None:

@@ -15,7 +15,7 @@ from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
 from polefuse.maps.documents import get_map_path, read_sector_map, save_sector_map
-from polefuse.maps.index import update_map_index
+from polefuse.maps.index import read_map_index, update_map_index
 from polefuse.replication.limits import MAX_UNSAVED_FRAMES
 from polefuse.server.configuration.files import CONFIGURATION_FILE_NAME
 from polefuse.server.configuration.node_assignment import (
@@ -217,7 +217,7 @@ def _copy_maps(
                 is_complete = False
                 break
     if is_complete:
-        update_map_index(output, assignment.site)
+        update_map_index(output, assignment.site, had_maps=bool(read_map_index(source).revision))
 
 
 def _pack_site_bundle(site_bundle: str, bundle_hash: str) -> bytes | None:

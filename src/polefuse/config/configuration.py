@@ -4,6 +4,7 @@ import hmac
 import secrets
 from typing import Final
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from polefuse.config.access import AccessList
@@ -19,7 +20,7 @@ from polefuse.config.revisions import (
     seal_revision,
 )
 from polefuse.config.revocations import Revocations
-from polefuse.config.site import MapHash, Record, Sector, Site
+from polefuse.config.site import MapHash, Record, Routing, Sector, Site
 from polefuse.config.site_validation import validate_new_host, validate_site
 from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
@@ -61,7 +62,7 @@ class Configuration(Record, frozen=True):
         highest_revision = max(self.site.revision, self.access.revision)
         if revision <= highest_revision + 1:
             revision = highest_revision + _FALLBACK_REVISION_STEP
-        site = replace(site or self.site, generation=secrets.token_hex(8))
+        site = replace(site or self.site, generation=secrets.token_hex(8), settings_revision=UNSET)
         return Configuration(
             seal_restored_revision(site, self.site, revision),
             seal_restored_revision(access, self.access, revision),
@@ -104,6 +105,7 @@ class SectorEpoch(Record, frozen=True, omit_defaults=True):
     node_ids: frozenset[int]  # that this epoch or an earlier one names
     map_hash: MapHash | None = None  # of the sector's map at map_revision, if it had one
     map_revision: int = 0  # of the site; 0 if the data directory has no index of its maps
+    routing: Routing = "pair"
 
 
 def derive_node_token(root_key: bytes) -> str:

@@ -44,6 +44,7 @@ def plan_next_step(current: Site, target: Site, migrating_ids: Container[int] = 
         removed_node_ids=removed_node_ids,
         revision=current.revision,
         lineage=current.lineage,
+        settings_revision=current.settings_revision,
     )
     return None if step == current else seal_revision(step, current)
 

@@ -2,12 +2,16 @@
 
 A restore skips revision numbers, so that its generation is above every branch that it abandons,
 also one that only a stopped node holds. In a lineage, one entry stands for the skipped numbers.
+
+Nodes can be changed before a restore, on a site file that is older than the data. Those revisions
+reuse the data's numbers, so a restore compares the data with get_settings_revision instead.
 """
 
 import hashlib
 from typing import Final, TypeVar
 
 import msgspec
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from polefuse.config.access import AccessList
@@ -35,7 +39,7 @@ def compute_checksum(document: Site | AccessList) -> str:
     fields = [
         value
         for name, value in msgspec.structs.asdict(replace(document, lineage=())).items()
-        if value or name not in _OPTIONAL_FIELDS
+        if value is not UNSET and (value or name not in _OPTIONAL_FIELDS)
     ]
     # msgspec sorts sets, but only those dictionaries whose keys are strings.
     values = [sorted(item.items()) if isinstance(item, dict) else item for item in fields]
@@ -85,12 +89,32 @@ def is_decided(document: Site | AccessList) -> bool:
     return document.lineage[-1] == compute_checksum(document)
 
 
+def get_settings_revision(site: Site) -> int:
+    """Return the last revision up to site that changed more than the nodes and the replicas."""
+    return site.revision if site.settings_revision is UNSET else site.settings_revision
+
+
+def has_same_settings(site: Site, other: Site) -> bool:
+    """Return whether the sites differ only in their nodes, replicas and revisions."""
+    return _omit_placement(site) == _omit_placement(other)
+
+
+def _omit_placement(site: Site) -> Site:
+    sectors = tuple(replace(sector, replicas=(), retiring=()) for sector in site.sectors)
+    site = replace(site, nodes=(), removed_node_ids=(), destroyed_node_ids=(), zone_links=())
+    return replace(site, sectors=sectors, revision=1, lineage=(), settings_revision=UNSET)
+
+
 def seal_revision(document: Document, predecessor: Document | None = None) -> Document:
     """Return document with its checksum, and as the revision after predecessor if there is one."""
     ancestors: tuple[str, ...] = ()
     if predecessor is not None:
         document = replace(document, revision=predecessor.revision + 1)
         ancestors = _get_lineage(predecessor)
+        if isinstance(document, Site) and isinstance(predecessor, Site):
+            is_same = has_same_settings(document, predecessor)
+            revision = get_settings_revision(predecessor) if is_same else UNSET
+            document = replace(document, settings_revision=revision)
     # Decoding converts an int in a float field, as every reader of document will.
     document = msgspec.json.decode(msgspec.json.encode(document), type=type(document))
     return replace(document, lineage=(*ancestors, compute_checksum(document)))

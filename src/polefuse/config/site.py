@@ -345,6 +345,8 @@ class Site(Record, frozen=True):
     map_hashes: tuple[tuple[Id, MapHash], ...] = ()
     # How far from a centre vehicles and cyclists are published. None: DEFAULT_RANGE_M.
     range_m: RangeM | None = None
+    # Set if the latest revisions changed only nodes and replicas: the revision before those.
+    settings_revision: Annotated[int, Meta(ge=1, le=_MAX_REVISION)] | UnsetType = UNSET
 
     @property
     def first_frame(self) -> int:

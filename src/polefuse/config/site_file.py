@@ -18,6 +18,7 @@ format_version = {site.format_version}
 # Every change sets these two keys, by which nodes recognize an unedited file. Do not edit them.
 revision = {site.revision}
 lineage = {lineage}
+{settings_revision}\
 {generation}\
 name = {name}
 # Stored files name the site by these two keys, so never change them. No frame is earlier.
@@ -53,6 +54,7 @@ destroyed_node_ids = {destroyed_node_ids}
 # If the nodes have a zone, such as zone = "east", a sector's replicas are in three different ones.
 """
 _GENERATION_LINES = '# `polefuse site restore` sets this key.\ngeneration = "{}"\n'
+_SETTINGS_LINES = "# The revisions after this one changed only nodes.\nsettings_revision = {}\n"
 _MAP_LINES = "# By sector ID, the file in maps/ from `polefuse map set`.\nmap_hashes = [\n{}]\n"
 _SECTORS_COMMENT = """
 # Sectors. The poles of a sector share one uplink.
@@ -102,11 +104,13 @@ def parse_header(text: str) -> SiteHeader:
 def format_site(site: Site) -> str:
     """Return site as commented TOML."""
     map_lines = "".join(f'  [{sector}, "{map_hash}"],\n' for sector, map_hash in site.map_hashes)
+    revision = site.settings_revision
     header = _HEADER.format(
         site=site,
         id=quote_toml_string(site.id),
         name=quote_toml_string(site.name),
         lineage=_format_strings(site.lineage),
+        settings_revision="" if revision is msgspec.UNSET else _SETTINGS_LINES.format(revision),
         generation=_GENERATION_LINES.format(site.generation) if site.generation else "",
         map_hashes=_MAP_LINES.format(map_lines) if map_lines else "",
         created_at=site.created_at.isoformat(),

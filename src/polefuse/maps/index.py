@@ -9,7 +9,9 @@ from typing import Final
 import msgspec
 
 from polefuse.config.files import replace_file
+from polefuse.config.revisions import get_settings_revision
 from polefuse.config.site import Id, MapHash, Site
+from polefuse.durability import create_directory
 
 _INDEX_PATH: Final = "maps/index"
 
@@ -29,11 +31,15 @@ def read_map_index(directory: Path) -> MapIndex:
         return MapIndex(0, {})
 
 
-def update_map_index(directory: Path, site: Site) -> None:
-    """Record the maps of site, which directory must hold, unless it has a later revision's."""
-    index = read_map_index(directory)
-    if site.revision > index.revision and (site.map_hashes or index.revision):
-        # A node change before a restore can raise the revision of a site file that lacks sectors.
+def update_map_index(directory: Path, site: Site, had_maps: bool = False) -> None:
+    """Record the maps of site, which directory must hold, unless it has a later revision's.
+
+    A site without maps gets an index only if directory has one, or with had_maps.
+    """
+    index, revision = read_map_index(directory), get_settings_revision(site)
+    if revision > index.revision and (site.map_hashes or index.revision or had_maps):
+        # A later site file can lack sectors if it is of another branch.
         absent_ids = index.map_hashes.keys() - {sector.id for sector in site.sectors}
         hashes = {key: index.map_hashes[key] for key in absent_ids} | dict(site.map_hashes)
-        replace_file(directory / _INDEX_PATH, msgspec.json.encode(MapIndex(site.revision, hashes)))
+        create_directory((directory / _INDEX_PATH).parent)
+        replace_file(directory / _INDEX_PATH, msgspec.json.encode(MapIndex(revision, hashes)))

@@ -1,8 +1,10 @@
 """The settings that each replica's directory has decided, whether or not the site names it."""
 
 from pathlib import Path
+from typing import cast
 
 from polefuse.config.configuration import SectorEpoch
+from polefuse.config.site import Routing
 from polefuse.maps.index import read_map_index
 from polefuse.sector.settings import decode_settings
 from polefuse.server.disk.data_directory import DataDirectory
@@ -30,6 +32,7 @@ def read_stored_epochs(data_path: Path, site_identity: int) -> list[SectorEpoch]
                 frozenset(node_ids),
                 map_index.map_hashes.get(settings.sector.id),
                 map_index.revision,
+                cast(Routing, settings.routing),
             )
         )
     return epochs
