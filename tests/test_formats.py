@@ -46,6 +46,7 @@ from polefuse.storage.executor import Storage
 from polefuse.storage.replica_directory import ReplicaLocation
 from polefuse.storage.values import HistoryEntry
 from polefuse.wire import downlink
+from polefuse.wire.address_proof import Challenge, compute_address_proof, seal_challenge
 from polefuse.wire.grant import pack_grants
 from polefuse.wire.hello import seal_hello
 from polefuse.wire.plan import allocate_plan
@@ -79,7 +80,8 @@ def sample_pole_protocol():
     for value, column in enumerate(plan, 1):
         column[...] = value
     return [
-        seal_hello(KEY, HELLO, 2),
+        seal_hello(KEY, HELLO, 2, proof := compute_address_proof(KEY, 2, b"address")),
+        seal_challenge(KEY, 2, Challenge(1, proof)),
         UPLOAD_DATAGRAM,
         pack_bodies([5, 1, 40], NO_NAMED_TOKENS, (3, 8), b"summary"),
         pack_grants(plan, [0]),
@@ -132,9 +134,9 @@ def sample_row_stream():
     return sorted(split_outcome(sample_outcome(), 7).extract_contents().items())
 
 
-# Pole protocols 4 to 6 kept the plaintext of uploads. A later one requires a new peer protocol.
+# Pole protocols 4 to 7 kept the plaintext of uploads. A later one requires a new peer protocol.
 RELAYED_POLE_VERSION = (
-    LEGACY_POLE_PROTOCOL_VERSION if POLE_PROTOCOL_VERSION <= 6 else POLE_PROTOCOL_VERSION
+    LEGACY_POLE_PROTOCOL_VERSION if POLE_PROTOCOL_VERSION <= 7 else POLE_PROTOCOL_VERSION
 )
 FORMATS = {
     f"pole protocol {POLE_PROTOCOL_VERSION}": sample_pole_protocol,

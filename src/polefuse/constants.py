@@ -3,8 +3,9 @@
 from typing import Final
 
 # Programs that differ in one of these cannot work together; tests/test_formats.py guards them.
-POLE_PROTOCOL_VERSION: Final = 6
-PREVIOUS_POLE_PROTOCOL_VERSIONS: Final = (4, 5)  # accepted too; they ignore the end of a HelloReply
+POLE_PROTOCOL_VERSION: Final = 7
+# Accepted too. They ignore challenges, and 4 and 5 also the end of a HelloReply.
+PREVIOUS_POLE_PROTOCOL_VERSIONS: Final = (4, 5, 6)
 LEGACY_POLE_PROTOCOL_VERSION: Final = 3  # nodes accept it too; it differs in the upload cipher
 PEER_PROTOCOL_VERSION: Final = 7  # also covers the configuration and the admin endpoints
 

@@ -1,9 +1,9 @@
-"""Radio traffic beyond the budget, and weaknesses of the pole protocol."""
+"""Radio traffic beyond the budget."""
 
 from polefuse.constants import SECOND_NS
 from polefuse.wire.hello import parse_hello
 from tests.support.known_issues import check_precondition, mark_known_issue
-from tests.support.sector_cluster import RADIO_DELAY_NS, Cluster, list_fused_poles, start_cluster
+from tests.support.sector_cluster import start_cluster
 
 
 @mark_known_issue("until its first reply, a pole times its hellos by its own clock")
@@ -17,16 +17,3 @@ def test_pole_with_a_wrong_clock_sends_hellos_only_in_its_slots():
     check_precondition(hellos, "the pole has sent a hello")
     frames = [cluster.settings.layout.get_frame(item.sent_ns) for item in hellos]
     assert {frame % cluster.settings.sector.hello_period for frame in frames} == {0}
-
-
-@mark_known_issue("a replica answers four addresses of a pole, and copies can take all of them")
-def test_poles_attach_although_copies_from_many_addresses_arrive_first():
-    cluster = Cluster()
-
-    def add_copies(item):
-        for index in range(8):
-            cluster.deliver_uplink(item.node, item.datagram, f"copy {index}")
-        return RADIO_DELAY_NS
-
-    cluster.filter_uplink = add_copies
-    assert len(list_fused_poles(cluster.run_frames(80)[-1:])) == 8

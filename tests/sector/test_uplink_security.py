@@ -7,11 +7,13 @@ import pytest
 
 from polefuse.constants import REPLICA_COUNT
 from polefuse.pole.encoder import EncodedFrame
+from polefuse.sector.address_table import MAX_ADDRESSES_PER_POLE
 from polefuse.sector.ingest import LONG_TAG_GUESS_COUNT, MAX_GUESS_COUNT
+from polefuse.wire.address_proof import NO_ADDRESS_PROOF
 from polefuse.wire.crypto import LEGACY_BOOT_FLAG, tag_boot_id
 from polefuse.wire.downlink import GRANT_TYPE, parse_downlink_header
 from polefuse.wire.drops import DropReason
-from polefuse.wire.hello import parse_hello
+from polefuse.wire.hello import parse_hello, read_address_proof
 from polefuse.wire.sizes import UPLOAD_HEADER_BYTES
 from polefuse.wire.upload import encode_destination, encode_nonce_prefix, open_upload
 from tests.support.sector.ingest import ALL_POLES, OTHER_ADDRESS
@@ -75,6 +77,46 @@ def test_poles_attach_although_copies_arrive_first_from_the_start():
     cluster = Cluster()
     send_copies_first(cluster, 3)
     assert all(list_fused_poles([item]) == ALL_POLES for item in cluster.run_frames(80)[-40:])
+
+
+def send_many_copies(cluster, trailing_count):
+    """Deliver each datagram from 8 other addresses first, and from trailing_count afterwards."""
+
+    def add_copies(item):
+        for index in range(8):
+            cluster.deliver_uplink(item.node, item.datagram, f"copy {index}")
+        for index in range(trailing_count):
+            arguments = item.node, item.datagram, f"trailing copy {index}"
+            cluster.call_later(RADIO_DELAY_NS + 1000, cluster.deliver_uplink, *arguments)
+        return RADIO_DELAY_NS
+
+    cluster.filter_uplink = add_copies
+
+
+@pytest.mark.parametrize("trailing_count", [0, 1, 8])
+def test_poles_attach_although_copies_from_many_addresses_arrive_first(trailing_count):
+    cluster = Cluster()
+    send_many_copies(cluster, trailing_count)
+    assert len(list_fused_poles(cluster.run_frames(80)[-1:])) == 8
+    assert all(list_fused_poles([item]) == ALL_POLES for item in cluster.run_frames(100))
+
+
+def test_replayed_proof_gets_other_addresses_no_more_bytes_than_they_send():
+    cluster = Cluster()
+    send_many_copies(cluster, 0)
+    cluster.run_frames(100)
+    cluster.filter_uplink = lambda item: RADIO_DELAY_NS
+    hellos = [item for item in cluster.uplink if item.pole == 0 and parse_hello(item.datagram)]
+    hello = hellos[-1]
+    assert read_address_proof(hello.datagram) != NO_ADDRESS_PROOF
+    cluster.downlink.clear()
+    for index in range(100):
+        cluster.deliver_uplink(hello.node, hello.datagram, f"victim {index}")
+    cluster.run_frames(5)
+    sent = [item for item in cluster.downlink if str(item.pole).startswith("victim")]
+    assert len({item.pole for item in sent}) == 100
+    amplified = {item.pole for item in sent if len(item.datagram) > len(hello.datagram)}
+    assert len(amplified) <= MAX_ADDRESSES_PER_POLE
 
 
 def test_grants_follow_a_new_address_at_once_and_soon_leave_the_old_one():

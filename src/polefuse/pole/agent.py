@@ -23,6 +23,7 @@ from polefuse.pole.images import PoleView, retain_pending_tokens, take_view
 from polefuse.pole.site_revision import RevisionFilter
 from polefuse.pole.upload_builder import Body, UploadBuilder
 from polefuse.pole.views import EncoderFailure, ViewMonitor
+from polefuse.wire.address_proof import NO_ADDRESS_PROOF, open_challenge
 from polefuse.wire.body import EMPTY_BODY
 from polefuse.wire.crypto import PoleKey, UploadCipher, tag_boot_id
 from polefuse.wire.downlink import (
@@ -118,6 +119,7 @@ class PoleAgent:
         self._revisions = RevisionFilter()
         self._declarations = DeclarationSender(self._pole)
         self._long_tag_end_frame = 0
+        self._address_proofs: dict[int, bytes] = {}  # by node
         self._granted_mask = 0  # bit i: newest_granted_frame - i has been granted
         self._unspent_grants: dict[int, _UnspentGrant] = {}
         self._ungranted_views: dict[int, PoleView] = {}  # by frame
@@ -189,7 +191,7 @@ class PoleAgent:
         Return the ID of the answering node if datagram is the first reply to a hello.
         """
         if (header := parse_downlink_header(datagram)) is None:
-            self.drop_counts[DropReason.MALFORMED] += 1
+            self._accept_challenge(datagram)
         elif (boot := self._find_boot(header.boot_id)) is None:
             self.drop_counts[DropReason.REPLAYED] += 1
         elif (body := open_downlink(boot.key, datagram, header)) is None:
@@ -270,6 +272,13 @@ class PoleAgent:
         while len(grants) > _REPLAY_WINDOW_FRAMES:
             del grants[min(grants)]
 
+    def _accept_challenge(self, datagram: bytes) -> None:
+        boot = self._boots[0]
+        if challenge := open_challenge(boot.key, boot.boot_id, datagram):
+            self._address_proofs[challenge.node] = challenge.proof
+        else:
+            self.drop_counts[DropReason.MALFORMED] += 1
+
     def _accept_hello_reply(self, now: ClockReading, reply: HelloReply) -> int | None:
         self._long_tag_end_frame = max(self._long_tag_end_frame, reply.long_tag_end_frame)
         frame = reply.hello_frame
@@ -331,7 +340,8 @@ class PoleAgent:
             self._hellos.is_uploading(frame),
             self.extra_header_bytes > 0,
         )
-        return [(node, seal_hello(self._boots[0].key, hello, node))]
+        proof = self._address_proofs.get(node, NO_ADDRESS_PROOF)
+        return [(node, seal_hello(self._boots[0].key, hello, node, proof))]
 
     def _poll_fragment(self, has_hello: bool) -> list[tuple[int, bytes]]:
         self._declarations.set_fields(self.views.list_fields_of_view(), self.views.removal_count)

@@ -1,7 +1,8 @@
 """The source addresses of each pole, to all of which its grants are sent.
 
 Nothing shows whether a datagram is the original or a copy that has overtaken it. So a new address
-displaces no other, and an address expires only after it has stopped delivering.
+displaces no other unless the pole has proven it, and an address expires only after it has stopped
+delivering.
 """
 
 from typing import Final
@@ -58,6 +59,13 @@ def record_address(
 ) -> None:
     """Call update_entries with the words of address."""
     update_entries(entries, np.frombuffer(address, np.int64), is_new, may_add)
+
+
+def promote_address(entries: NDArray[np.int64], address: Address) -> None:
+    """Make address, which the pole has proven, the first entry. The last may be dropped."""
+    others = [item.copy() for item in entries if item[:ADDRESS_WORDS].tobytes() != address]
+    entries[0] = *np.frombuffer(address, np.int64), _LIFETIME_DATAGRAMS
+    entries[1:] = others[: MAX_ADDRESSES_PER_POLE - 1]
 
 
 def list_addresses(entries: NDArray[np.int64]) -> list[Address]:

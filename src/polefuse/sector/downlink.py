@@ -23,6 +23,7 @@ from polefuse.sector.grant_sealing import GRANT_TARGET, GrantDrafts
 from polefuse.sector.sessions import PoleSession, SessionTable
 from polefuse.sector.settings import SectorSettings
 from polefuse.storage.values import NO_FRAME, Owner
+from polefuse.wire.address_proof import Challenge, compute_address_proof, seal_challenge
 from polefuse.wire.downlink import (
     GRANT_TYPE,
     HELLO_REPLY_TYPE,
@@ -108,6 +109,12 @@ class Downlink:
         self._datagrams.append(pack_entry(reply, address))
         if not hello.is_clock_verified:
             self._repeated_replies.append(self._datagrams[-1])
+
+    def queue_challenge(self, hello: Hello, address: Address) -> None:
+        """Queue the proof of address, for the pole to repeat if address is its own."""
+        key = self._sessions.by_pole[hello.pole].key
+        challenge = Challenge(self._node, compute_address_proof(key, hello.boot_id, address))
+        self._datagrams.append(pack_entry(seal_challenge(key, hello.boot_id, challenge), address))
 
     def repeat_replies(self) -> None:
         """Queue the second copies of the replies since the previous call."""

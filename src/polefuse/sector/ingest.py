@@ -17,9 +17,16 @@ from polefuse.sector.upload_opening import (
     BatchOpener,
 )
 from polefuse.storage.values import NO_FRAME
+from polefuse.wire.address_proof import is_address_proven
 from polefuse.wire.drops import DropReason
 from polefuse.wire.field_of_view import Fragment, parse_fragment, verify_fragment
-from polefuse.wire.hello import Hello, parse_foreign_hello, parse_hello, verify_hello
+from polefuse.wire.hello import (
+    Hello,
+    parse_foreign_hello,
+    parse_hello,
+    read_address_proof,
+    verify_hello,
+)
 from polefuse.wire.upload import (
     resolve_frame,
 )
@@ -189,11 +196,14 @@ class Ingest:
             return DropReason.UNKNOWN_POLE
         if not verify_hello(session.key, datagram, hello, self._node):
             return DropReason.UNAUTHENTICATED
-        current_frame = self._get_frame(time_ns)
+        current_frame, proof = self._get_frame(time_ns), read_address_proof(datagram)
+        is_proven = is_address_proven(session.key, hello.boot_id, address, proof)
         # A refused hello is answered too, because a pole with a wrong clock needs the time.
-        if self._sessions.claim_reply(session, address, current_frame):
+        if self._sessions.claim_reply(session, address, current_frame, is_proven):
             self._downlink.queue_hello_reply(arrival_ns, time_ns, hello, address)
-        if reason := self._sessions.accept_hello(hello, address, current_frame):
+        if not is_proven and self._sessions.is_contested(session):
+            self._downlink.queue_challenge(hello, address)
+        if reason := self._sessions.accept_hello(hello, address, current_frame, is_proven):
             return reason
         self._counters.hello_count += 1
         self._direct_hellos.append(hello)

@@ -19,9 +19,11 @@ from polefuse.native.ciphers import NativeCipher, Operation
 from polefuse.native.uploads import BootCiphers
 from polefuse.replication.limits import GRANT_HORIZON_FRAMES
 from polefuse.sector.address_table import (
+    LIFETIME_WORD,
     MAX_ADDRESSES_PER_POLE,
     create_address_table,
     list_addresses,
+    promote_address,
     record_address,
 )
 from polefuse.sector.datagram_batch import Address
@@ -158,20 +160,27 @@ class SessionTable:
         """Return the addresses to which the grants of session go."""
         return list_addresses(self.addresses[session.index])
 
-    def claim_reply(self, session: PoleSession, address: Address, current_frame: int) -> bool:
+    def claim_reply(
+        self, session: PoleSession, address: Address, current_frame: int, is_proven: bool
+    ) -> bool:
         """Return whether a hello from address may be answered, and if so record that.
 
         Replies per frame are limited, so that replays are not amplified. Copies from other
-        addresses cannot use up the reply to a known one.
+        addresses cannot use up the reply to a known or proven one.
         """
         if session.reply_frame != current_frame:
             session.reply_frame, session.reply_addresses = current_frame, ()
         answered = session.reply_addresses
-        is_full = len(answered) >= MAX_ADDRESSES_PER_POLE
+        is_full = len(answered) >= MAX_ADDRESSES_PER_POLE and not is_proven
         if address in answered or (is_full and address not in self.list_addresses(session)):
             return False
         session.reply_addresses = *answered, address
         return True
+
+    def is_contested(self, session: PoleSession) -> bool:
+        """Return whether so many addresses claim session that its own may be left out."""
+        is_table_full = self.addresses[session.index, -1, LIFETIME_WORD] > 0
+        return bool(is_table_full) or len(session.reply_addresses) >= MAX_ADDRESSES_PER_POLE
 
     def set_bundle_hashes(self, bundle_hashes: Iterable[str]) -> None:
         """Grant only the poles that use one of bundle_hashes."""
@@ -203,8 +212,13 @@ class SessionTable:
         conflicts = self._conflict_frames.items()
         return [pole for pole, last_frame in conflicts if frame - last_frame < _CONFLICT_FRAMES]
 
-    def accept_hello(self, hello: Hello, address: Address, current_frame: int) -> DropReason | None:
-        """Apply an authentic hello from address, or return why it is dropped."""
+    def accept_hello(
+        self, hello: Hello, address: Address, current_frame: int, is_proven: bool
+    ) -> DropReason | None:
+        """Apply an authentic hello from address, or return why it is dropped.
+
+        is_proven: hello has the proof of address; see polefuse.wire.address_proof.
+        """
         session = self.by_pole[hello.pole]
         is_replay = hello.frame <= session.hello_frame
         if not hello.is_clock_verified:
@@ -216,6 +230,8 @@ class SessionTable:
             # The duplicate may be the original, of a pole whose grants all go to a copier.
             may_add = not (is_replay and hello.is_uploading)
             record_address(self.addresses[session.index], address, not is_replay, may_add)
+            if is_proven:
+                promote_address(self.addresses[session.index], address)
         if is_replay:
             return DropReason.REPLAYED
         if not is_current:

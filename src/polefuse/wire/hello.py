@@ -15,6 +15,7 @@ from polefuse.constants import (
     POLE_PROTOCOL_VERSION,
     PREVIOUS_POLE_PROTOCOL_VERSIONS,
 )
+from polefuse.wire.address_proof import ADDRESS_PROOF_BYTES, NO_ADDRESS_PROOF
 from polefuse.wire.crypto import PoleKey
 
 BUNDLE_FINGERPRINT_BYTES: Final = 4
@@ -31,13 +32,12 @@ _PREVIOUS_TYPES: Final = tuple(
 _TYPES: Final = (_TYPE, *_PREVIOUS_TYPES, _LEGACY_TYPE)
 _VERIFIED_FLAG, _UPLOADING_FLAG, _IPV6_FLAG = 1, 2, 0x40
 _TYPE_MASK: Final = ~(_VERIFIED_FLAG | _UPLOADING_FLAG | _IPV6_FLAG)
-# The reserved bytes are authenticated and ignored. Poles of release 0.3.0 and earlier fill them.
-_POLE_BYTES, _FRAME_BYTES, _RESERVED_BYTES, _TAG_BYTES = 3, 5, 3, 13
+_POLE_BYTES, _FRAME_BYTES, _TAG_BYTES = 3, 5, 13
 _HEADER: Final = struct.Struct(
-    f">B{_POLE_BYTES}s{_FRAME_BYTES}s{_RESERVED_BYTES}xq{BUNDLE_FINGERPRINT_BYTES}s"
+    f">B{_POLE_BYTES}s{_FRAME_BYTES}s{ADDRESS_PROOF_BYTES}sq{BUNDLE_FINGERPRINT_BYTES}s"
 )
 # The nonce holds every field that varies within a boot, so equal nonces mean equal datagrams.
-_NONCE: Final = struct.Struct(f">{_FRAME_BYTES + _RESERVED_BYTES}sH?B")  # then node and the flags
+_NONCE: Final = struct.Struct(f">{_FRAME_BYTES + ADDRESS_PROOF_BYTES}sH?B")  # then node and flags
 
 assert IP_UDP_HEADER_BYTES + _HEADER.size + _TAG_BYTES == HELLO_WIRE_BYTES <= MAX_HELLO_WIRE_BYTES
 
@@ -71,7 +71,9 @@ def compute_hello_bytes(
     )
 
 
-def seal_hello(key: PoleKey, hello: Hello, node: int) -> bytes:
+def seal_hello(
+    key: PoleKey, hello: Hello, node: int, address_proof: bytes = NO_ADDRESS_PROOF
+) -> bytes:
     """Return the datagram of hello, which is valid only at node."""
     frame = hello.frame.to_bytes(_FRAME_BYTES, signed=True)
     flags = hello.is_clock_verified * _VERIFIED_FLAG | hello.is_uploading * _UPLOADING_FLAG
@@ -80,6 +82,7 @@ def seal_hello(key: PoleKey, hello: Hello, node: int) -> bytes:
         (_LEGACY_TYPE if key.is_legacy_boot(hello.boot_id) else _TYPE) | flags,
         hello.pole.to_bytes(_POLE_BYTES),
         frame,
+        address_proof,
         hello.boot_id,
         hello.bundle_fingerprint,
     )
@@ -96,11 +99,16 @@ def parse_hello(datagram: bytes) -> Hello | None:
     """Return the unauthenticated content of datagram, or None if it is not a hello."""
     if len(datagram) != _HEADER.size + _TAG_BYTES or datagram[0] & _TYPE_MASK not in _TYPES:
         return None
-    first_byte, pole, frame, boot_id, fingerprint = _HEADER.unpack_from(datagram)
+    first_byte, pole, frame, _, boot_id, fingerprint = _HEADER.unpack_from(datagram)
     frame = int.from_bytes(frame, signed=True)
     flags = first_byte & _VERIFIED_FLAG != 0, first_byte & _UPLOADING_FLAG != 0
     uses_ipv6 = first_byte & _IPV6_FLAG != 0
     return Hello(int.from_bytes(pole), frame, boot_id, fingerprint, *flags, uses_ipv6)
+
+
+def read_address_proof(datagram: bytes) -> bytes:
+    """Return the address proof of a hello. Poles of release 0.3.0 put other values there."""
+    return datagram[1 + _POLE_BYTES + _FRAME_BYTES :][:ADDRESS_PROOF_BYTES]
 
 
 def parse_foreign_hello(datagram: bytes) -> tuple[int, int] | None:
