@@ -343,3 +343,9 @@ Seven files left `known_issues/` after 3e5e9179, because their bugs were fixed. 
 | `test_studies_server.py` | `dashboard/test_study_limits.py` |
 
 The schedules' checker now allows `NOT_YET` for a frame that a saturated worker has decided before its capture. Only the schedules that were given saturated workers can reach that, and those are new. The model that led the work read this change, which it had not written.
+
+## Pages and address proofs
+
+- `test_old_results_are_not_live` made the browser's clock fast before the sign-in, which is the case that [must not read as a delay](bug-pages-lose-work.md). It now steps the clock afterwards, and asserts the same.
+- `test_invalid_or_overtaken_map_is_refused_…` expects the merged draft of four features instead of three, and also that it can then be saved.
+- `test_poles_attach_although_copies_from_many_addresses_arrive_first` moved to `sector/test_uplink_security.py`, and gained two harder cases.

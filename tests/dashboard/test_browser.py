@@ -100,7 +100,7 @@ def test_printed_address_signs_in_and_fills_every_panel(page, cluster):
 
 def test_form_accepts_only_a_valid_token_until_it_is_revoked(page, cluster):
     page.goto(cluster.urls[2])
-    for token, expected_message in [("pf_ü", "printable ASCII"), ("pf_x", "unknown or revoked")]:
+    for token, expected_message in [("pf_ü", "printable ASCII"), ("pf_x", "revoked or expired")]:
         submit_token(page, token)
         expect(page.locator("#sign-in-error")).to_contain_text(expected_message)
     output = cluster.run_command("keys", "add-token", "operator")
@@ -347,8 +347,9 @@ def test_saved_frame_shows_the_poles_of_its_time(page, tmp_path):
 
 
 def test_old_results_are_not_live(page, cluster):
-    page.clock.set_system_time(time.time() + 14)
     page.goto(cluster.address)
+    expect(page.locator("#dashboard")).to_be_visible()
+    page.clock.set_system_time(time.time() + 14)
     expect(page.locator("#mode")).to_have_text(re.compile(r"DELAYED 1\d s"))
 
 

@@ -98,8 +98,12 @@ def test_invalid_or_overtaken_map_is_refused_and_stays_in_the_editor(page, clust
     (tmp_path / "map.geojson").write_text(format_collection([other]))
     cluster.run_command("map", "set", tmp_path / "map.geojson")
     save_map(page, cluster, "has changed since it was read")
-    expect(page.locator("#feature-list button")).to_have_count(3)
-    assert len(read_map(cluster).ignored_areas) == 1
+    expect(page.locator("#feature-list button")).to_have_count(4)
+    geometry = read_map(cluster)
+    assert (len(geometry.ignored_areas), len(geometry.approaches)) == (1, 0)
+    save_map(page, cluster, "Saved as revision")
+    geometry = read_map(cluster)
+    assert (len(geometry.ignored_areas), len(geometry.approaches)) == (1, 1)
 
 
 def draw_zone(page, east_m):
@@ -183,3 +187,74 @@ def test_unknown_intersection_in_the_address_is_reported(page, cluster):
     page.evaluate("location.hash = 'intersection=77'")
     page.reload()
     expect(page.locator("#save-state")).to_contain_text("Intersection 77 is unknown")
+
+
+def test_conflict_keeps_the_edits_of_both_saves(page, cluster, tmp_path):
+    open_editor(page, cluster)
+    for east_m in (0, 10):
+        draw_zone(page, east_m)
+        page.locator("[name=classes]").fill("Car, Truck")
+    save_map(page, cluster, "Saved as revision")
+    document = json.loads(cluster.run_command("map", "get"))
+    document["features"][0]["properties"]["name"] = "theirs"
+    (tmp_path / "map.geojson").write_text(json.dumps(document))
+    cluster.run_command("map", "set", tmp_path / "map.geojson")
+    page.locator("[name=name]").fill("mine")
+    save_map(page, cluster, "newest map with your changes")
+    save_map(page, cluster, "Saved as revision")
+    assert [zone.properties.name for zone in read_map(cluster).zones] == ["theirs", "mine"]
+
+
+def start_outline(page, points_m):
+    page.locator("#tools [data-kind=detector]").click()
+    for point_m in points_m:
+        page.mouse.click(*locate_point(page, point_m))
+
+
+def test_unfinished_outline_is_undone_by_points_and_saved(page, cluster):
+    open_editor(page, cluster)
+    draw_zone(page, 0)
+    start_outline(page, [(10, 0), (20, 0), (30, 30)])
+    page.locator("#undo").click()
+    expect(page.locator("#feature-list button")).to_have_count(1)
+    save_map(page, cluster, "too few points")
+    page.mouse.click(*locate_point(page, (20, 10)))
+    save_map(page, cluster, "Saved as revision")
+    assert read_map(cluster).zones[1].polygon.bounds == pytest.approx((10, 0, 20, 10), abs=0.2)
+
+
+def test_thin_zone_keeps_its_corners_and_a_double_click_finishes_it(page, cluster):
+    open_editor(page, cluster)
+    start_outline(page, [(0, 0), (8, 0), (8, 0.5)])
+    page.mouse.dblclick(*locate_point(page, (0, 0.5)))
+    expect(page.locator("#handles .corner")).to_have_count(4)
+
+
+def test_slow_reload_asks_about_what_was_drawn_meanwhile(page, cluster):
+    open_editor(page, cluster)
+    # The page's timeouts stand still, so the held requests do not fail.
+    page.evaluate("window.setTimeout = () => 0")
+    held = []
+    page.route("**/map", lambda route: held.append(route))
+    page.locator("#reload-map").click()
+    draw_zone(page, 0)
+    page.once("dialog", lambda dialog: dialog.dismiss())
+    page.unroute("**/map")
+    expect(page.locator("#editor-intersection")).to_be_enabled()
+    assert held
+    expect(page.locator("#feature-list button")).to_have_count(1)
+
+
+def test_changed_address_and_wrong_input_are_explained(page, cluster):
+    open_editor(page, cluster)
+    page.evaluate("location.hash = 'intersection=77'")
+    expect(page.locator("#save-state")).to_contain_text("Intersection 77 is unknown")
+    draw_zone(page, 0)
+    page.locator("#admin-token").fill("pf_\N{HORIZONTAL ELLIPSIS}")
+    page.locator("#save-map").click()
+    expect(page.locator("#save-state")).to_contain_text("a token is printable ASCII")
+    page.locator("[name=delay_s]").fill("1,5")
+    save_map(page, cluster, "delay_s = '1,5'")
+    page.locator("[name=delay_s]").fill("")
+    page.locator("[name=detector]").fill("")
+    save_map(page, cluster, "field `detector`")

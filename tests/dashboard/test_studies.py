@@ -244,3 +244,67 @@ def test_ranking_says_that_it_is_cut(page, server):
     page.route(re.compile(r"rank=rate"), repeat_rows)
     page.goto(f"{server[0]}/#token={TOKEN}")
     expect(page.locator("#ranking-summary")).to_have_text("50 of 60")
+
+
+def test_download_shows_an_edited_period_first_and_a_reload_keeps_it(page, server):
+    page.goto(f"{server[0]}/#token={TOKEN}")
+    expect(page.locator("#time-zone")).to_have_text("America/Los_Angeles")
+    page.locator("#ranking > button").last.click()
+    page.fill("#from", "2024-10-03T17:01")
+    rows = download_rows(page, "ranking")
+    assert [row["conflicts"] for row in rows if row["intersection"] == "0"] == ["1"]
+    for _ in range(2):
+        expect(page.locator("#ranking [data-id='0']")).to_contain_text("1 conflict,")
+        expect(page.locator("#intersection-name")).to_have_text(NAMES[1])
+        expect(page.locator("#from")).to_have_value("2024-10-03T17:01")
+        page.reload()
+
+
+def test_page_reports_a_hung_server_and_recovers_by_itself(page, server):
+    page.goto(f"{server[0]}/#token={TOKEN}")
+    expect(page.locator("#conflicts > button")).to_have_count(2)
+    page.route("**/*", lambda route: route.abort() if "icon" in route.request.url else None)
+    page.locator("#ranking > button").last.click()
+    expect(page.locator("#banner")).to_contain_text("the studies server does not answer")
+    expect(page.locator("#conflicts")).not_to_have_attribute("data-empty", "Loading…")
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator("#conflicts > button")).to_have_count(1)
+    expect(page.locator("#banner")).not_to_contain_text("does not answer")
+
+
+def test_link_outside_the_token_is_reported_and_a_refused_token_gets_the_form(page, server):
+    page.goto(f"{server[0]}/#token=limited&intersection=0")
+    expect(page.locator("#banner")).to_contain_text("this token does not read it")
+    page.route("**/v1/**", lambda route: route.fulfill(status=401, json={"error": "refused"}))
+    page.click("#period button")
+    expect(page.locator("#sign-in-error")).to_contain_text("revoked or expired")
+
+
+def test_messages_name_no_path_and_the_live_link_a_node_that_answers(page, server):
+    page.goto(f"{server[0]}/#token={TOKEN}")
+    expect(page.locator("#live-link")).to_have_attribute("href", re.compile(r"127.0.0.1.*/#inter"))
+    site_url = page.get_attribute("#live-link", "href").partition("#")[0]
+    headers = {"Authorization": f"Bearer {TOKEN}"}
+    assert page.request.get(f"{site_url}v1/site", headers=headers).ok
+    page.fill("#from", "2000-01-01T00:00")
+    page.fill("#to", "2000-01-02T00:00")
+    page.click("#period button")
+    expect(page.locator("#banner")).to_contain_text("Cannot read the archive: it lacks that period")
+
+
+def test_diagram_shows_long_numbers_whole_and_named_legs_on_no_side(page, server):
+    def fulfill_turns(route):
+        rows = [
+            f"{leg},{movement},1030240,1\n"
+            for leg in ("north", "east", "south", "west", "'101")
+            for movement in ("left", "through", "right", "u_turn")
+        ]
+        route.fulfill(body="leg,movement,volume,observed_share\n" + "".join(rows))
+
+    page.set_viewport_size({"width": 1280, "height": 800})
+    page.route(re.compile(r"bin=total"), fulfill_turns)
+    page.goto(f"{server[0]}/#token={TOKEN}")
+    named_leg, diagram = page.locator(".leg[data-side='']"), page.locator("#turning-diagram")
+    expect(named_leg.locator(".name")).to_have_text("101")
+    assert diagram.evaluate("(item) => item.scrollWidth <= item.clientWidth")
+    assert named_leg.bounding_box()["width"] > 0.9 * diagram.bounding_box()["width"]

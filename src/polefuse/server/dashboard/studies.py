@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 from collections.abc import Awaitable, Callable, Collection, Generator
 from datetime import tzinfo
 from http import HTTPStatus
@@ -85,11 +86,6 @@ def _select_period(request: web.Request, catalog: Catalog) -> tuple[list[int], r
     return ids, catalog.resolve_period(ids, first_frame, stop_frame, zone), zone
 
 
-def _describe_site(request: web.Request, catalog: Catalog) -> object:
-    items = (catalog.intersections[key] for key in _select_intersections(request, catalog))
-    return {"name": catalog.manifest.site_name, "intersections": [item._asdict() for item in items]}
-
-
 def _describe_extent(request: web.Request, catalog: Catalog) -> object:
     extent = catalog.find_extent(_select_intersections(request, catalog))
     return {"first_frame": extent.start, "stop_frame": extent.stop}
@@ -144,7 +140,7 @@ class StudyEndpoints:
     def build_application(self) -> web.Application:
         application = web.Application()
         for path, handler in {
-            "/v1/site": self._answer_with_json(_describe_site),
+            "/v1/site": self._answer_with_json(self._describe_site),
             "/v1/extent": self._answer_with_json(_describe_extent),
             "/v1/clip": self._answer_with_json(_query_clip),
             "/v1/conflicts": self._answer_with_csv(_query_conflicts),
@@ -153,6 +149,14 @@ class StudyEndpoints:
             application.router.add_get(path, self._guard_handler(handler))
         DashboardEndpoints(lambda: (), "studies.html").add_routes(application.router)
         return application
+
+    def _describe_site(self, request: web.Request, catalog: Catalog) -> object:
+        items = [catalog.intersections[key] for key in _select_intersections(request, catalog)]
+        return {
+            "name": catalog.manifest.site_name,
+            "intersections": [item._asdict() for item in items],
+            "live_url": self._tokens.live_url,
+        }
 
     async def _find_scope(self, request: web.Request) -> Scope:
         return await self._tokens.find_scope(request.headers.get("Authorization", ""))
@@ -179,7 +183,8 @@ class StudyEndpoints:
             except InputError as error:
                 is_fault = isinstance(error, StoreError | DamagedFileError)
                 status = HTTPStatus.INTERNAL_SERVER_ERROR if is_fault else HTTPStatus.BAD_REQUEST
-                return ApiError(status, str(error)).build_response()
+                message = re.sub(f"^{re.escape(self._store.location)} ", "it ", str(error))
+                return ApiError(status, message).build_response()
 
         return handle_request
 

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable, Collection
 from http import HTTPStatus
-from typing import Final
+from typing import Final, NamedTuple
 
 from polefuse.client import Client, RequestError
 from polefuse.client.connection import TRANSIENT_ERRORS, Connection
@@ -19,23 +19,30 @@ _TOKEN_LIFETIME_S: Final = 10.0
 _MAJORITY_TIMEOUT_S: Final = 2.0
 
 
-async def _fetch_scope(connection: Connection, url: str) -> Scope:
+class Verdict(NamedTuple):
+    """An accepted token's scope, and the base URL of the node that answered first."""
+
+    scope: Scope
+    url: str
+
+
+async def _fetch_scope(connection: Connection, url: str) -> Verdict:
     try:
         async with connection.open_response(url + "/v1/site"):
-            return None
+            return Verdict(None, url)
     except RequestError as error:
         if error.http_status != HTTPStatus.FORBIDDEN:
             raise ApiError(HTTPStatus.UNAUTHORIZED, "the site refuses this token") from None
-        return set(error.intersection_names)
+        return Verdict(set(error.intersection_names), url)
 
 
-async def _fetch_majority_scope(connection: Connection) -> Scope:
+async def _fetch_majority_scope(connection: Connection) -> Verdict:
     """One refusal is final, since a node that may have missed a token's addition answers 503.
 
     One acceptance is not, since a node that is cut off misses revocations.
     """
     requests = [asyncio.create_task(_fetch_scope(connection, url)) for url in connection.known_urls]
-    scopes: list[Scope] = []
+    scopes: list[Verdict] = []
     try:
         async with asyncio.timeout(None) as timeout:
             for request in asyncio.as_completed(requests):
@@ -59,10 +66,14 @@ async def _fetch_majority_scope(connection: Connection) -> Scope:
 
 
 class TokenVerifier:
-    """open_client connects to the site with a token."""
+    """open_client connects to the site with a token.
+
+    Attributes:
+        live_url: The base URL of a node that has answered the newest verification.
+    """
 
     def __init__(self, open_client: Callable[[str], Client]) -> None:
-        self._open_client = open_client
+        self.live_url, self._open_client = "", open_client
         self._scopes: dict[str, tuple[float, Scope]] = {}  # by digest, with the time of expiry
 
     async def find_scope(self, authorization: str) -> Scope:
@@ -75,6 +86,6 @@ class TokenVerifier:
         if digest in self._scopes:
             return self._scopes[digest][1]
         async with self._open_client(token) as client:
-            scope = await _fetch_majority_scope(client.connection)
+            scope, self.live_url = await _fetch_majority_scope(client.connection)
         self._scopes[digest] = now_s + _TOKEN_LIFETIME_S, scope
         return scope

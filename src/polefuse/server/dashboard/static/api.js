@@ -4,6 +4,7 @@ const IDLE_TIMEOUT_MS = 3000;
 // A read also goes to the next replica once this long has passed without response headers.
 const HEDGE_DELAY_MS = 300;
 const SLOW_REPLICA_HOLD_MS = 10_000;
+const DATE_RESOLUTION_MS = 1000;
 
 export class HttpError extends Error {
   /** nextFrame is the first frame after the loss, if the requested frame is lost. */
@@ -35,9 +36,21 @@ export const sleepFor = (delayMs) => new Promise((resolve) => setTimeout(resolve
 export class ApiClient {
   /** By base URL, when a read from it last had to be hedged. */
   #slowTimesMs = new Map();
+  #clockLeadMs = 0;
 
   constructor(token) {
     this.token = token;
+  }
+
+  /** Return the Unix time, less the amount by which this computer's clock is known to be fast. */
+  readTimeMs() {
+    return Date.now() - this.#clockLeadMs;
+  }
+
+  /** Compare this computer's clock with the Date header of response, which was requested at startMs. */
+  compareClock(startMs, response) {
+    const leadMs = startMs - Date.parse(response.headers.get("Date"));
+    this.#clockLeadMs = leadMs > DATE_RESOLUTION_MS ? leadMs : 0;
   }
 
   /**
@@ -84,7 +97,7 @@ export class ApiClient {
     try {
       await this.readLines(url, (line) => values.push(JSON.parse(line)), signal, (response) => {
         hasSuccessStatus = response.ok;
-        handleHeaders?.();
+        handleHeaders?.(response);
       });
     } catch (error) {
       throw hasSuccessStatus ? new TruncatedResponseError(values) : error;

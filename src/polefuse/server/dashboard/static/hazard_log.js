@@ -17,24 +17,24 @@ export class HazardLog {
 
   /** Results may arrive in any order, and more than once. */
   addResult(result) {
-    for (const hazard of listAlarms(result)) {
-      const event = this.#findOrCreateEvent(result, hazard);
-      event.firstFrame = Math.min(event.firstFrame, result.frame);
-      event.lastFrame = Math.max(event.lastFrame, result.frame);
-      if (hazard.score > event.hazard.score) Object.assign(event, { hazard, peakFrame: result.frame });
-    }
+    for (const hazard of listAlarms(result)) this.#addAlarm(result, hazard);
   }
 
-  #findOrCreateEvent({ frame, objects }, hazard) {
+  /** An alarm joins all events of its pair that are near it, since frames read later can connect two. */
+  #addAlarm({ frame, objects }, hazard) {
     const objectIds = [hazard.a_id, hazard.b_id];
     const pair = objectIds.toSorted().join();
-    const existing = this.events.find((event) => event.pair === pair &&
-      frame >= event.firstFrame - MAX_GAP_FRAMES && frame <= event.lastFrame + MAX_GAP_FRAMES);
-    if (existing) return existing;
     const classes = objectIds.map((id) => objects.find((object) => object.id === id)?.class ?? "object");
-    const frames = { firstFrame: frame, lastFrame: frame, peakFrame: frame };
-    const event = { id: nextEventId++, pair, classes, hazard, ...frames };
-    this.events = [event, ...this.events].sort((first, second) => second.firstFrame - first.firstFrame);
-    return event;
+    const isNear = (event) => event.pair === pair &&
+      frame >= event.firstFrame - MAX_GAP_FRAMES && frame <= event.lastFrame + MAX_GAP_FRAMES;
+    const alarm = { id: nextEventId++, pair, classes, hazard, firstFrame: frame, lastFrame: frame, peakFrame: frame };
+    const [event, ...others] = [...this.events.filter(isNear), alarm];
+    for (const other of others) {
+      event.firstFrame = Math.min(event.firstFrame, other.firstFrame);
+      event.lastFrame = Math.max(event.lastFrame, other.lastFrame);
+      if (other.hazard.score > event.hazard.score) Object.assign(event, { hazard: other.hazard, peakFrame: other.peakFrame });
+    }
+    this.events = [event, ...this.events.filter((item) => !isNear(item))]
+      .sort((first, second) => second.firstFrame - first.firstFrame || second.id - first.id);
   }
 }

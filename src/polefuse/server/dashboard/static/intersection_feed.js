@@ -31,7 +31,8 @@ export class IntersectionFeed {
   liveRange = null;
   #savedRange = null;
   #scanCount = 0;
-  #lostFrames = new Set();
+  /** By lost frame, the first frame after its loss. */
+  #lostFrames = new Map();
   /** The answers about the intersection's poles, each for a range of frames. */
   #layouts = [];
   #isFetchingLayout = false;
@@ -81,7 +82,7 @@ export class IntersectionFeed {
   get delayMs() {
     if (!this.newestResult) return 0;
     const { frame, capture_time_ms: captureTimeMs } = this.newestResult;
-    const ageMs = Math.max(Date.now() - captureTimeMs, (this.#estimateNewestFrame() - frame) * FRAME_PERIOD_MS);
+    const ageMs = Math.max(this.api.readTimeMs() - captureTimeMs, (this.#estimateNewestFrame() - frame) * FRAME_PERIOD_MS);
     return ageMs > STALE_TIMEOUT_MS ? ageMs : 0;
   }
 
@@ -96,7 +97,7 @@ export class IntersectionFeed {
 
   /** The number of frames in scannedRange that the replicas report as lost. */
   get lostFrameCount() {
-    return [...this.#lostFrames].filter((frame) => this.#countScannedFrames([frame, frame])).length;
+    return [...this.#lostFrames.keys()].filter((frame) => this.#countScannedFrames([frame, frame])).length;
   }
 
   /** The number of frames in scannedRange that scans have deferred, and that are not read yet. */
@@ -156,6 +157,18 @@ export class IntersectionFeed {
     const results = await this.api.fetchHistory(this.intersection, first, last, this.#lifetime.signal);
     for (const result of results) this.#recordResult(result, null);
     return results;
+  }
+
+  /** Return the results of firstFrame to lastFrame, although frames between them are lost. */
+  async fetchAroundLosses(firstFrame, lastFrame) {
+    const results = [];
+    for (let frame = firstFrame; frame <= lastFrame;) frame = await this.#scanPrefix(frame, lastFrame, results);
+    return results;
+  }
+
+  /** Return frame, or the first frame after it if it is known to be lost. */
+  skipLostFrames(frame) {
+    return this.#lostFrames.get(frame) ?? frame;
   }
 
   /** Return the intersection as it was in frame: null if no replica knows, undefined while loading. */
@@ -249,23 +262,24 @@ export class IntersectionFeed {
     }
   }
 
-  /** Record at least firstFrame as read or as lost, and return the first frame that remains. */
-  async #scanPrefix(firstFrame, lastFrame) {
+  /** Record at least firstFrame as read or as lost, and return the first frame that remains. Appends to results. */
+  async #scanPrefix(firstFrame, lastFrame, results = []) {
     try {
-      await this.fetchSavedResults(firstFrame, lastFrame);
+      results.push(...await this.fetchSavedResults(firstFrame, lastFrame));
       return lastFrame + 1;
     } catch (error) {
       if (error.nextFrame > firstFrame) {
         const stopFrame = Math.min(error.nextFrame, lastFrame + 1);
-        for (let frame = firstFrame; frame < stopFrame; frame++) this.#lostFrames.add(frame);
+        for (let frame = firstFrame; frame < stopFrame; frame++) this.#lostFrames.set(frame, error.nextFrame);
         return stopFrame;
       }
       if (!(error instanceof TruncatedResponseError)) throw error;
       for (const result of error.values) this.#recordResult(result, null);
+      results.push(...error.values);
       if (error.values.length) return error.values.at(-1).frame + 1;
       if (firstFrame === lastFrame) throw error;
       // A browser discards the buffered lines of a truncated body, so request a shorter range.
-      return this.#scanPrefix(firstFrame, Math.floor((firstFrame + lastFrame) / 2));
+      return this.#scanPrefix(firstFrame, Math.floor((firstFrame + lastFrame) / 2), results);
     }
   }
 
@@ -273,7 +287,7 @@ export class IntersectionFeed {
     const skippedCount = result.frame - (this.newestResult?.frame ?? -Infinity) - 1;
     this.newestResult = result;
     this.#arrivalMs = performance.now();
-    this.#recordResult(result, Date.now() - result.capture_time_ms);
+    this.#recordResult(result, this.api.readTimeMs() - result.capture_time_ms);
     for (const frame of this.summaries.keys()) {
       if (frame <= result.frame - LIVE_FRAME_COUNT) this.summaries.delete(frame);
     }

@@ -3,7 +3,19 @@
 import { Projection, listLines } from "./map_geometry.js";
 import { UnknownOutcomeError, putMap } from "./map_saving.js";
 
+const DEGREE_DECIMALS = 8; // as the nodes store them
+
 const isClosed = (feature) => feature.geometry.type !== "LineString";
+
+/** Return a text that is equal for a feature as it was typed and as the nodes have stored it. */
+function computeFingerprint({ properties: { intersection, ...properties }, geometry }) {
+  const normalizeValue = (key, value) => key === "name" ? String(value)
+    : String(value).toLowerCase().split(/[\s,;]+/).map((item) => (Number.isNaN(Number(item)) ? item : Number(item)));
+  return JSON.stringify([
+    Object.keys(properties).sort().map((key) => [key, typeof properties[key] === "object" ? properties[key] : normalizeValue(key, properties[key])]),
+    listLines(geometry).map((line) => line.map((position) => position.map((value) => value.toFixed(DEGREE_DECIMALS)))),
+  ]);
+}
 
 /** Throws the last replica's error if none answers. */
 export async function fetchDraft(api, intersection) {
@@ -69,6 +81,19 @@ class MapDraft {
     this.recordState();
     this.features.splice(this.selectedIndex, 1);
     this.selectedIndex = -1;
+  }
+
+  /** Repeat the unsaved changes of an older draft. A feature that both have changed stays in both versions. */
+  mergeChanges(older) {
+    const [base, edited, current] = [JSON.parse(older.#savedText), older.features, this.features]
+      .map((features) => new Set(features.map(computeFingerprint)));
+    const isKept = (fingerprint) => !base.has(fingerprint) || edited.has(fingerprint);
+    const isNew = (fingerprint) => !base.has(fingerprint) && !current.has(fingerprint);
+    this.recordState();
+    this.features = [
+      ...this.features.filter((feature) => isKept(computeFingerprint(feature))),
+      ...older.features.filter((feature) => isNew(computeFingerprint(feature))),
+    ];
   }
 
   /** Return the answer of PUT, or throw. confirmRemoval gets the zones that phases would lose. */

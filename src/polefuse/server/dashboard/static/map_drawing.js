@@ -6,6 +6,7 @@ import { listCorners, listLines, listOccupancy } from "./map_geometry.js";
 
 const HANDLE_RADIUS_PX = 6;
 const MIN_DRAG_PX = 4;
+const MIN_EDGE_PX = 2;
 const TRAIL_CELL_M = 0.5;
 const MAX_TRAIL_CELL_COUNT = 8000;
 const MIN_TRAIL_SPEED_M_S = 0.5;
@@ -43,6 +44,7 @@ export class MapDrawing {
     this.#handleChange = handleChange;
     this.#svg.addEventListener("pointerdown", (event) => event.button === 0 && this.#draft && this.#startGesture(event));
     this.#svg.addEventListener("pointermove", (event) => this.#followPointer(this.#locatePointer(event)));
+    this.#svg.addEventListener("dblclick", () => this.#finishAtDoubleClick());
     this.#svg.addEventListener("contextmenu", (event) => this.#deletePoint(event));
     this.#svg.addEventListener("wheel", (event) => this.#zoomView(event), { passive: false });
   }
@@ -62,6 +64,16 @@ export class MapDrawing {
     [this.kind, this.#points] = [kind, []];
     if (kind) this.#draft.selectedIndex = -1;
     this.#svg.classList.toggle("is-drawing", kind !== null);
+    this.#drawOutline();
+    this.#handleChange();
+  }
+
+  /** Whether a feature has points, but is not finished. */
+  get hasOutline() { return this.#points.length > 0; }
+
+  /** Remove the outline's last point, or else undo the draft's last change. */
+  undoStep() {
+    if (!this.#points.pop()) this.#draft.undoChange();
     this.#drawOutline();
     this.#handleChange();
   }
@@ -172,12 +184,21 @@ export class MapDrawing {
     }, gesture);
   }
 
-  /** A click on the first or the last point, as in a double click, finishes the feature. */
-  #addPoint([x, y]) {
-    const isNear = (point) => point && Math.hypot(point[0] - x, point[1] - y) < HANDLE_RADIUS_PX * this.#metresPerPixel;
-    if (isNear(this.#points[0]) || isNear(this.#points.at(-1))) this.finishFeature();
-    else this.#points.push([x, y]);
+  #isNear([x, y], other, radiusPx) {
+    return other && Math.hypot(other[0] - x, other[1] - y) < radiusPx * this.#metresPerPixel;
+  }
+
+  /** A click on the first or the last point finishes the feature. */
+  #addPoint(point) {
+    if ([this.#points[0], this.#points.at(-1)].some((item) => this.#isNear(point, item, MIN_EDGE_PX))) this.finishFeature();
+    else this.#points.push(point);
     this.#drawOutline();
+  }
+
+  /** The second click has added a point of its own if the pointer has moved a little. */
+  #finishAtDoubleClick() {
+    if (this.hasOutline && this.#isNear(this.#points.at(-1), this.#points.at(-2), HANDLE_RADIUS_PX)) this.#points.pop();
+    this.finishFeature();
   }
 
   #deletePoint(event) {

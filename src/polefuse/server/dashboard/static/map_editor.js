@@ -8,7 +8,7 @@ import { fetchDraft } from "./map_draft.js";
 import { MapDrawing } from "./map_drawing.js";
 import { selectObjects } from "./map_geometry.js";
 import { UnknownOutcomeError } from "./map_saving.js";
-import { signIn } from "./sign_in.js";
+import { signIn, validateToken } from "./sign_in.js";
 import { indexSite } from "./site.js";
 
 const RESULT_TIMEOUT_MS = 1000;
@@ -26,6 +26,8 @@ let displayedFeature = null;
 let subscription = new AbortController();
 let resultTimer = 0;
 let isSaving = false;
+
+const hasUnsavedWork = () => draft?.isModified || drawing.hasOutline;
 
 function showMessage(text, state) {
   setText("save-state", text);
@@ -61,9 +63,9 @@ function renderEditor() {
   }
   for (const button of getElement("tools").children) button.setAttribute("aria-pressed", button.dataset.kind === drawing.kind);
   getElement("delete-feature").hidden = !feature;
-  getElement("undo").disabled = !draft.canUndo;
-  getElement("save-map").disabled = isSaving || !draft.isModified;
-  if (draft.isModified && getElement("save-state").dataset.state === "ok") showMessage("The latest changes are not saved.", "");
+  getElement("undo").disabled = !draft.canUndo && !drawing.hasOutline;
+  getElement("save-map").disabled = isSaving || !hasUnsavedWork();
+  if (hasUnsavedWork() && getElement("save-state").dataset.state === "ok") showMessage("The latest changes are not saved.", "");
   setText("hint", drawing.kind ? DRAWING_HINT : EDITING_HINT);
 }
 
@@ -80,7 +82,7 @@ function followResults() {
   subscription = new AbortController();
   showResult(null);
   if (document.hidden || !draft) return;
-  const estimateNewestFrame = () => Math.floor((Date.now() - POLL_LAG_MS) / FRAME_PERIOD_MS);
+  const estimateNewestFrame = () => Math.floor((api.readTimeMs() - POLL_LAG_MS) / FRAME_PERIOD_MS);
   subscribeToResults(api, site.intersections.get(draft.context.intersection), subscription.signal, showResult, estimateNewestFrame);
 }
 
@@ -88,18 +90,37 @@ async function openIntersection(id) {
   const selector = getElement("editor-intersection");
   selector.disabled = true;
   try {
-    if (draft?.isModified && !confirm("Discard the changes that are not saved?")) return;
-    draft = await fetchDraft(api, site.intersections.get(id));
-    drawing.setDraft(draft);
-    updateFragment({ intersection: id, frame: null });
-    getElement("dashboard-link").hash = location.hash;
+    const fetched = await fetchDraft(api, site.intersections.get(id));
+    // The question follows the request, during which the user can still draw.
+    if (hasUnsavedWork() && !confirm("Discard the changes that are not saved?")) return;
+    drawing.setDraft(draft = fetched);
     showMessage("", "");
     followResults();
   } catch (error) {
     showMessage(`The map could not be read: ${error.message}`, "hazard");
   } finally {
     Object.assign(selector, { disabled: false, value: draft?.context.intersection ?? id });
+    updateFragment({ intersection: selector.value, frame: null });
+    getElement("dashboard-link").hash = location.hash;
   }
+}
+
+/** Open the intersection that the address names. */
+async function applyFragment() {
+  const { intersection: id } = readFragment();
+  if (site.intersections.has(id)) return openIntersection(id);
+  if (!draft) await openIntersection(site.intersections.keys().next().value);
+  if (draft && id !== null) showMessage(`Intersection ${id} is unknown, so this is intersection ${draft.context.intersection}.`, "hazard");
+}
+
+/** Continue on the newest map, with the draft's changes. The user reviews that before it is saved. */
+async function mergeNewestMap() {
+  const newest = await fetchDraft(api, site.intersections.get(draft.context.intersection));
+  drawing.finishFeature();
+  newest.mergeChanges(draft);
+  drawing.setDraft(draft = newest);
+  showMessage("Not saved: the map has changed since it was read. This is the newest map with your changes. "
+    + "A feature that was changed twice is listed twice. Check it, and press Save again.", "hazard");
 }
 
 function setSaving(value) {
@@ -115,16 +136,21 @@ function describeSaveError(error) {
 
 async function saveMap(event) {
   event.preventDefault();
+  drawing.finishFeature();
+  if (drawing.hasOutline) return showMessage("Not saved: the outline has too few points. Add more, or press Escape.", "hazard");
   showMessage("Saving…", "");
   setSaving(true);
   try {
     const token = getElement("admin-token").value.trim() || api.token;
+    validateToken(token);
     const saved = await draft.saveFeatures(api, token, (message) => confirm(`Save although ${message}?`));
     showMessage(`Saved as revision ${saved.site_revision} of the site.`, "ok");
   } catch (error) {
     const number = error.status === 400 && error.message.match(/feature (\d+)/)?.[1];
     if (number) draft.selectedIndex = number - 1;
     showMessage(describeSaveError(error), "hazard");
+    // If the map cannot be read, that message and the draft stay.
+    if (error.status === 412) await mergeNewestMap().catch(() => {});
   }
   setSaving(false);
 }
@@ -148,18 +174,15 @@ for (const { id, name } of site.intersections.values()) selector.add(new Option(
 selector.addEventListener("change", () => openIntersection(Number(selector.value)));
 getElement("reload-map").addEventListener("click", () => openIntersection(Number(selector.value)));
 handleRowClicks(getElement("feature-list"), (index) => changeDraft(() => { draft.selectedIndex = index; }));
-getElement("undo").addEventListener("click", () => changeDraft(() => draft.undoChange()));
+getElement("undo").addEventListener("click", () => drawing.undoStep());
 getElement("delete-feature").addEventListener("click", () => changeDraft(() => draft.deleteFeature()));
 getElement("save").addEventListener("submit", saveMap);
 addEventListener("keydown", ({ key }) => {
   if (key === "Enter") drawing.finishFeature();
   else if (key === "Escape" && draft) drawing.selectTool(null);
 });
-addEventListener("beforeunload", (event) => draft?.isModified && event.preventDefault());
+addEventListener("beforeunload", (event) => hasUnsavedWork() && event.preventDefault());
+addEventListener("hashchange", () => isSaving || applyFragment());
 document.addEventListener("visibilitychange", followResults);
 getElement("editor").hidden = false;
-const requestedId = readFragment().intersection;
-await openIntersection(site.intersections.has(requestedId) ? requestedId : site.intersections.keys().next().value);
-if (draft && requestedId !== null && !site.intersections.has(requestedId)) {
-  showMessage(`Intersection ${requestedId} is unknown, so this is intersection ${draft.context.intersection}.`, "hazard");
-}
+await applyFragment();

@@ -8,7 +8,11 @@ import { STATES } from "./ranking.js";
 // The same limit as in the example alert rules.
 const MAX_LAG_FRAMES = 100;
 
-export function listProblems(status) {
+/** Replace the IDs in a replica's reason, whose order differs between sectors, by sorted names. */
+const formatNodeIds = (reason, nodeNames) => reason?.replace(/(?<=nodes |unreachable: )\[([\d, ]+)\]/g,
+  (_, ids) => ids.split(", ").map((id) => nodeNames.get(Number(id)) ?? id).sort().join(", "));
+
+export function listProblems(status, nodeNames = new Map()) {
   const replicas = status.sectors.map((sector) => sector.state.replica);
   const lagFrames = Math.max(0, ...replicas.map((replica) => replica.missing_frame_count));
   const offsetMs = Math.max(0, ...replicas.map((replica) => Math.abs(replica.clock_offset_ns) / 1e6));
@@ -25,7 +29,7 @@ export function listProblems(status) {
   return [
     ...new Set(status.workers.flatMap((worker) => worker.problems)),
     status.credentials.error,
-    ...new Set(replicas.flatMap((replica) => [replica.disk_error, replica.unready_reason])),
+    ...new Set(replicas.flatMap((replica) => [replica.disk_error, formatNodeIds(replica.unready_reason, nodeNames)])),
     lagFrames > MAX_LAG_FRAMES && `lags by ${lagFrames} frames`,
     offsetMs > MAX_CLOCK_OFFSET_MS && `clock offset ${Math.round(offsetMs)} ms`,
     gapMs > MAX_CLOCK_OFFSET_MS && `clock is ${Math.round(gapMs)} ms from a peer's`,
@@ -46,13 +50,13 @@ function listUsage({ node, newest, oldest }, primaryNodes) {
   ].filter(Boolean);
 }
 
-function classifyNode(poller, primaryNodes) {
+function classifyNode(poller, primaryNodes, nodeNames) {
   const { connection, newest, node } = poller;
   if (!newest) {
     const state = connection === "connecting" ? "pending" : "offline";
     return { state, label: connection, detail: node.urls[0] };
   }
-  const problems = listProblems(newest);
+  const problems = listProblems(newest, nodeNames);
   const detail = [...problems, ...listUsage(poller, primaryNodes)].join(" · ");
   if (!newest.is_ready) return { state: "abstain", label: "not ready", detail };
   if (problems.length) return { state: "degraded", label: "degraded", detail };
@@ -61,8 +65,9 @@ function classifyNode(poller, primaryNodes) {
 
 export function renderNodes(pollers, sectorSummaries) {
   const primaryNodes = new Map(sectorSummaries.map(({ id, primaryNode }) => [id, primaryNode]));
+  const nodeNames = new Map(pollers.map(({ node }) => [node.id, node.name]));
   const items = pollers
-    .map((poller) => ({ ...poller.node, ...classifyNode(poller, primaryNodes) }))
+    .map((poller) => ({ ...poller.node, ...classifyNode(poller, primaryNodes, nodeNames) }))
     .sort((first, second) => STATES.indexOf(second.state) - STATES.indexOf(first.state));
   updateRows(getElement("nodes"), "div", items, fillStatusRow);
 }

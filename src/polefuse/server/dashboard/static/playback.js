@@ -50,7 +50,7 @@ export class Playback {
 
   /** The displayed frame stays until the next one has been read. */
   async #advanceFrame() {
-    const [displayedFrame, frame] = [this.frame, this.feed.clampFrame(this.frame + 1)];
+    const [displayedFrame, frame] = [this.frame, this.feed.clampFrame(this.feed.skipLostFrames(this.frame + 1))];
     if (!this.results.has(frame)) await this.#loadClip(frame);
     if (this.frame === displayedFrame) this.frame = frame;
     this.handleChange();
@@ -63,8 +63,8 @@ export class Playback {
     if (newestResult?.frame === frame) this.results.set(frame, newestResult);
     clearTimeout(this.#retryTimer);
     // The frames on either side of frame may be undecided, lost or in the future.
-    const request = this.feed.fetchSavedResults(firstFrame, lastFrame)
-      .catch(() => this.feed.fetchSavedResults(firstFrame, frame))
+    const request = this.feed.fetchAroundLosses(firstFrame, lastFrame)
+      .catch(() => this.feed.fetchAroundLosses(firstFrame, frame))
       .catch(() => this.feed.fetchSavedResults(frame, frame));
     this.#request = request;
     const [{ value: results = [], reason: error = null }] = await Promise.allSettled([request]);

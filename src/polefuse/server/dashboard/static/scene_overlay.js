@@ -28,10 +28,11 @@ export function describeLiveNotice(feed) {
 }
 
 /** Return the notice for the frame at the cursor of playback, or null if it has a result. */
-export function describeSavedNotice({ results, frame, isLoading, error }) {
+export function describeSavedNotice({ results, frame, isLoading, error, feed }) {
   if (results.has(frame)) return describeAbstain(results.get(frame));
   if (isLoading) return { state: "pending", title: "Loading…", detail: "" };
-  const detail = `Cannot read frame ${frame}: ${error?.message ?? "it is outside the saved range"}.`;
+  const cause = feed.skipLostFrames(frame) > frame ? "it is lost or has expired" : "it is outside the saved range";
+  const detail = `Cannot read frame ${frame}: ${error?.message ?? cause}.`;
   return { state: "offline", title: "FRAME UNAVAILABLE", detail };
 }
 

@@ -5,7 +5,15 @@ import { getElement, setText } from "./dom.js";
 import { formatFragment, readFragment, updateFragment } from "./fragment.js";
 
 const STORAGE_KEY = "polefuse.token";
-const INVALID_TOKEN_MESSAGE = "The token is unknown or revoked.";
+const REFUSAL_MESSAGES = {
+  401: "The token is unknown, revoked or expired.",
+  403: "This token is limited to some intersections, but this page needs one for the whole site.",
+};
+
+/** Throws unless token can be sent in a header. */
+export function validateToken(token) {
+  if (!/^[!-~]{1,1000}$/.test(token)) throw new Error("a token is printable ASCII without spaces, of at most 1,000 characters");
+}
 
 function promptForToken() {
   const form = getElement("sign-in");
@@ -27,16 +35,16 @@ export async function signIn() {
   for (; ; token = null) {
     token ||= await promptForToken();
     try {
-      if (!/^[!-~]{1,1000}$/.test(token)) throw new Error("a token is printable ASCII without spaces, of at most 1,000 characters");
+      validateToken(token);
       const api = new ApiClient(token);
-      const [topology] = await api.fetchValues("/v1/site");
+      const startMs = Date.now();
+      const [topology] = await api.fetchValues("/v1/site", null, (response) => api.compareClock(startMs, response));
       sessionStorage.setItem(STORAGE_KEY, token);
       getElement("sign-in").hidden = true;
       return { api, topology };
     } catch (error) {
-      const isRejected = error.status === 401;
-      if (isRejected) sessionStorage.removeItem(STORAGE_KEY);
-      setText("sign-in-error", isRejected ? INVALID_TOKEN_MESSAGE : `Sign-in failed: ${error.message}.`);
+      if (error.status in REFUSAL_MESSAGES) sessionStorage.removeItem(STORAGE_KEY);
+      setText("sign-in-error", REFUSAL_MESSAGES[error.status] ?? `Sign-in failed: ${error.message}.`);
     }
   }
 }

@@ -7,7 +7,7 @@ import { formatCount, formatIdentifier, formatPercent, formatTimestamp } from ".
 import { readFragment, updateFragment } from "./fragment.js";
 import { signIn } from "./sign_in.js";
 import { projectPosition } from "./site.js";
-import { StudyClient } from "./studies_api.js";
+import { StudyClient, TIME_ZONE, UNAVAILABLE_STATUS, parseCsv, saveCsv } from "./studies_api.js";
 import { StudyMap } from "./studies_map.js";
 import { StudyReplay } from "./studies_replay.js";
 import { renderTurningDiagram, VolumeChart } from "./studies_volumes.js";
@@ -21,12 +21,15 @@ const MAX_ARCHIVE_LAG_MS = 5 * MINUTE_MS;
 const DEFAULT_PERIOD_MS = 7 * DAY_MS;
 // The longest period in days, the bin, and its label.
 const BIN_SIZES = [[2, "15min", "15 minutes"], [14, "hour", "hour"], [Infinity, "day", "day"]];
+const FORM_STORAGE_KEY = "polefuse.period";
+const FORM_FIELD_IDS = ["from", "to", "kind", "rank"];
 
 addEventListener("hashchange", () => readFragment().token && location.reload());
 const { api, topology: site } = await signIn();
 getElement("dashboard").hidden = false;
 document.title = `${site.name} · polefuse studies`;
 setText("site-name", site.name);
+setText("time-zone", TIME_ZONE);
 
 const client = new StudyClient(api.token);
 const map = new StudyMap(handleIntersectionClick);
@@ -34,7 +37,11 @@ const replay = new StudyReplay(selectConflict);
 const chart = new VolumeChart();
 // What the panels show. selection is the period and the kind, as parameters of a query.
 let [selection, rankingKey, ranks, conflicts] = [null, null, [], []];
-let [selectedId, selectedConflictId] = [readFragment().intersection, null];
+// The CSV of ranks, and the values of the form from which it came.
+let [rankingText, shownFormText] = ["", ""];
+// Until the user asks for an intersection, requestedId is null and the worst one is selected.
+let [requestedId, selectedId, selectedConflictId] = [readFragment().intersection, null, null];
+let liveUrl = null;
 // It states the end of a period that the user has left open, if that is not the present.
 let periodNotice = "";
 let [loading, clipLoading] = [new AbortController(), new AbortController()];
@@ -44,15 +51,29 @@ function showBanner(text, state = "abstain") {
   Object.assign(getElement("banner"), { hidden: !text }).dataset.state = state;
 }
 
+const readFormText = () => JSON.stringify(FORM_FIELD_IDS.map((id) => getElement(id).value));
+
 /** Run action, and return whether it has succeeded. The banner shows its error. */
 async function reportErrors(action) {
   try {
     await action();
     return true;
   } catch (error) {
+    // The reloaded page rejects the token and shows the sign-in form.
+    if (error.status === 401) location.reload();
     if (error.name !== "AbortError") showBanner(`Cannot read the archive: ${error.message}.`);
     return false;
   }
+}
+
+/** Like reportErrors, but repeats action while the server is unavailable and no other load has begun. */
+function loadPanels(action) {
+  return reportErrors(() => action().catch((error) => {
+    const { signal } = loading;
+    if (error.name !== "AbortError") renderConflicts("The conflicts could not be read.");
+    if (error.status === UNAVAILABLE_STATUS) sleepFor(RETRY_INTERVAL_MS).then(() => signal.aborted || loadPanels(action));
+    throw error;
+  }));
 }
 
 function restartLoading() {
@@ -110,16 +131,21 @@ async function selectConflict(id) {
   replay.showClip(null, []);
   if (!conflict) return;
   revealPanel("intersection");
-  await reportErrors(async () => replay.showClip(
-    conflict, await client.fetchJson("/v1/clip", { intersection: selectedId, frame: conflict.frame }, signal)));
+  await reportErrors(async () => {
+    replay.showClip(conflict, await client.fetchJson("/v1/clip", { intersection: selectedId, frame: conflict.frame }, signal));
+    showBanner(periodNotice, "degraded");
+  });
 }
 
-async function selectIntersection(id) {
+async function showIntersection() {
   const signal = restartLoading();
-  const rank = ranks.find((item) => item.id === id) ?? ranks[0];
+  const rank = ranks.find((item) => item.id === requestedId) ?? ranks[0];
+  const isUnknown = requestedId !== null && requestedId !== rank.id;
+  const notice = isUnknown ? `Intersection ${requestedId} is not in the archive, or this token does not read it. ${rank.name} is shown. ` : "";
+  showBanner(notice + periodNotice, "degraded");
   selectedId = rank.id;
   updateFragment({ intersection: selectedId });
-  getElement("live-link").href = `${rank.dashboard_url}/#intersection=${selectedId}`;
+  getElement("live-link").href = `${liveUrl}/#intersection=${selectedId}`;
   renderRanking();
   clearIntersection(rank.name, "Loading…");
   const { kind, ...period } = { ...selection, intersection: selectedId };
@@ -142,9 +168,9 @@ async function selectIntersection(id) {
 }
 
 function handleIntersectionClick(id) {
-  showBanner(periodNotice, "degraded");
+  requestedId = id;
   revealPanel("intersection");
-  reportErrors(() => selectIntersection(id));
+  loadPanels(showIntersection);
 }
 
 async function showPeriod() {
@@ -154,6 +180,8 @@ async function showPeriod() {
   renderRanking();
   clearIntersection("", "");
   showBanner("Reading the archive…", "saved");
+  const [formText, key] = [readFormText(), getElement("rank").value];
+  const [fromText, toText] = ["from", "to"].map((id) => getElement(id).value);
   const parameters = { from: readFrame("from"), to: readFrame("to"), kind: getElement("kind").value };
   if (!parameters.from || !parameters.to) {
     const extent = await client.fetchJson("/v1/extent", {}, signal);
@@ -165,56 +193,62 @@ async function showPeriod() {
     // A later start gets the server's explanation of what the archive covers.
     if (parameters.from < extent.stop_frame) parameters.to ||= extent.stop_frame;
   }
-  const key = getElement("rank").value;
   // The server refuses a local time that daylight saving skips or repeats, which Date would guess.
-  const [from, to] = ["from", "to"].map((id) => getElement(id).value || parameters[id]);
-  const [rows, { intersections }] = await Promise.all([
-    client.fetchRows("/v1/conflicts", { ...parameters, from, to, rank: key }, signal),
+  const [from, to] = [fromText || parameters.from, toText || parameters.to];
+  const [text, { intersections, live_url: url }] = await Promise.all([
+    client.fetchBody("text", "/v1/conflicts", { ...parameters, from, to, rank: key }, signal),
     client.fetchJson("/v1/site", {}, signal),
   ]);
   const itemsById = new Map(intersections.map((item) => [String(item.id), item]));
   const origin = intersections.find(({ latitude }) => latitude !== null);
-  [selection, rankingKey] = [parameters, key];
-  ranks = rows.filter((row) => itemsById.has(row.intersection)).map((row) => {
+  [selection, rankingKey, rankingText, shownFormText, liveUrl] = [parameters, key, text, formText, url];
+  sessionStorage.setItem(FORM_STORAGE_KEY, formText);
+  ranks = parseCsv(text).filter((row) => itemsById.has(row.intersection)).map((row) => {
     const item = itemsById.get(row.intersection);
     // The archive may lack the position of a removed intersection.
     const [xM, yM] = item.latitude === null ? [NaN, NaN] : projectPosition(item, origin);
     const value = key === "rate" ? row.conflicts_per_hour : row.max_severity;
     return { ...row, ...item, xM, yM, value: value && Number(value), isObserved: row.conflicts !== null };
   });
-  showBanner(periodNotice, "degraded");
-  await selectIntersection(selectedId);
+  await showIntersection();
 }
 
-/** Wait for the archive's first minute, and start with its last week. */
+/** Wait for the archive's first minute, and start with the period from before a reload, or else the last week. */
 async function showDefaultPeriod() {
+  const savedValues = JSON.parse(sessionStorage.getItem(FORM_STORAGE_KEY));
+  savedValues?.forEach((value, index) => { getElement(FORM_FIELD_IDS[index]).value = value; });
   const setStart = async () => {
     const { first_frame: firstFrame, stop_frame: stopFrame } = await client.fetchJson("/v1/extent", {});
     const startMs = stopFrame * FRAME_PERIOD_MS - DEFAULT_PERIOD_MS;
-    if (startMs < firstFrame * FRAME_PERIOD_MS || getElement("from").value) return;
+    if (startMs < firstFrame * FRAME_PERIOD_MS || savedValues || getElement("from").value) return;
     const localMs = startMs - new Date(startMs).getTimezoneOffset() * MINUTE_MS;
     getElement("from").value = `${new Date(localMs).toISOString().slice(0, 10)}T00:00`;
   };
   while (!await reportErrors(setStart)) await sleepFor(RETRY_INTERVAL_MS);
-  await reportErrors(showPeriod);
+  await loadPanels(showPeriod);
 }
 
-function bindDownload(name, path, getParameters) {
-  getElement(`download-${name}`).addEventListener("click", () => selection && reportErrors(() => {
-    const parameters = { ...selection, ...getParameters() };
-    return client.downloadCsv(path, parameters, `${[name, parameters.intersection ?? []].flat().join("-")}.csv`);
-  }));
+/** An edited period is shown first, so that the file, the form and the panels agree. */
+function bindDownload(name, download) {
+  getElement(`download-${name}`).addEventListener("click", async () => {
+    if ((selection && readFormText() === shownFormText) || await loadPanels(showPeriod)) reportErrors(download);
+  });
+}
+
+async function downloadTable(name) {
+  const parameters = { ...selection, intersection: selectedId };
+  saveCsv(await client.fetchBody("blob", `/v1/${name}`, parameters), `${name}-${parameters.intersection}.csv`);
+  showBanner(periodNotice, "degraded");
 }
 
 getElement("period").addEventListener("submit", (event) => {
   event.preventDefault();
-  selectedId = null;
-  reportErrors(showPeriod);
+  loadPanels(showPeriod);
 });
 getElement("search").addEventListener("input", renderRanking);
 handleRowClicks(getElement("ranking"), handleIntersectionClick);
 handleRowClicks(getElement("conflicts"), selectConflict);
-bindDownload("ranking", "/v1/conflicts", () => ({ rank: rankingKey }));
-bindDownload("conflicts", "/v1/conflicts", () => ({ intersection: selectedId }));
-bindDownload("counts", "/v1/counts", () => ({ intersection: selectedId }));
+bindDownload("ranking", () => saveCsv(rankingText, "ranking.csv"));
+for (const name of ["conflicts", "counts"]) bindDownload(name, () => downloadTable(name));
+addEventListener("hashchange", () => readFragment().token || !selection || handleIntersectionClick(readFragment().intersection));
 showDefaultPeriod();

@@ -72,7 +72,7 @@ function createLeg(name, side, ...children) {
   return element;
 }
 
-/** rows are the totals of `polefuse counts` by leg and movement. Legs that a map names fill the corners. */
+/** rows are the totals of `polefuse counts` by leg and movement. Legs that a map names have no side, and get rows of their own. */
 export function renderTurningDiagram(rows) {
   const vehicleRows = rows.filter((row) => !isCrossing(row));
   const observedShare = Number((vehicleRows[0] ?? rows[0])?.observed_share);
