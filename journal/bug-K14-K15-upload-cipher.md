@@ -32,3 +32,5 @@ also takes 2 more bytes of its grant, and each pole gets an announcement per sec
 
 **Tests.** `tests/sector/test_uplink_security.py`. The two expected failures demanded a unique header and a limit on failures. They were
 replaced by tests of what those were for: different keystreams, the bound of 2⁻²⁹, and a limit that loses no upload. `tests/wire/test_datagrams.py` has datagrams that 0.2.0 sealed.
+
+The known issues listed the repeated nonce (K54) until 0.4.1. We removed it, since what remains shows only whether two uploads for one frame are equal, and a pole cannot tell that it has been resumed.

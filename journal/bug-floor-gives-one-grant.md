@@ -15,7 +15,9 @@ Any change of a plan moves one replay's accuracy by up to 5 points at the smalle
 
 The chosen one changes only the plans that broke the floor. Both options lost 1.3 to 1.5 points at 0.12 Mbit/s and gained as much at 0.10, which we take for noise.
 
-A new owner knows no earlier grants, so it would have opened two poles everywhere and spent its first frame on headers. It opens one, as before. The window across a takeover can therefore still be short.
+A new owner knows no earlier grants, so it would have opened two poles everywhere and spent its first frame on headers. It opened one, so the window across a takeover was short wherever the last two plans had skipped an intersection.
+Nine kills at fixed times did not show that; a test that kills the owner just after two such plans did at once. A standby now keeps the rows of the last three decided plans, and gives them to its planner when it takes over.
+That costs a list per plan and changes no format. The test is `tests/sector/test_failover_grants.py`.
 
 **Two tests of one seed each failed after the change,** and we compared both versions on more seeds before replacing them.
 

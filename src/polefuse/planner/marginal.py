@@ -128,6 +128,9 @@ class MarginalPolicy(Policy):
         extend_ranges(plan, self._ranges_m)
         return plan, expected_bytes
 
+    def observe_grants(self, frame: int, is_granted: NDArray[np.bool_]) -> None:
+        record_grants(self._pole_histories, is_granted, frame)
+
     def observe_frame(self, feedback: Feedback) -> None:
         batch = feedback.batch
         record_answers(
@@ -205,6 +208,6 @@ class MarginalPolicy(Policy):
         write_limits(plan, senders, (header_bytes, token_bytes), budget_bytes)
         if spare_bytes is not None:
             add_slot_uploads(plan, senders, spare_bytes, slot_limits)
-        record_grants(self._pole_histories, senders, frame)
+        record_grants(self._pole_histories, senders["is_open"].copy(), frame)
         write_token_rates(plan, senders, candidates, self._rates, request.tracked_tokens, frame)
         return plan.byte_limits

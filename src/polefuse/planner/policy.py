@@ -46,6 +46,10 @@ class Policy(Protocol):
         """Return a plan within request.budget_bytes, and the bytes each pole is likely to send."""
         ...
 
+    def observe_grants(self, frame: int, is_granted: NDArray[np.bool_]) -> None:
+        """Learn which poles another replica has granted for frame."""
+        return None
+
     def observe_frame(self, feedback: Feedback) -> None:
         """Learn from a fused frame."""
         return None

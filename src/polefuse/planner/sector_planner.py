@@ -164,6 +164,13 @@ class SectorPlanner:
         for uplink in self._choosing:
             uplink.policy.observe_frame(Feedback(batch, summaries, uplink.poles))
 
+    def observe_grants(self, frame: int, pole_rows: Sequence[int]) -> None:
+        """Learn that another replica has granted pole_rows for frame."""
+        is_granted = np.zeros(len(self.is_seeing), np.bool_)
+        is_granted[pole_rows] = True
+        for uplink in self._uplinks:
+            uplink.policy.observe_grants(frame, is_granted[uplink.poles])
+
     def observe_empty_frame(self, frame: int, plan: Plan) -> None:
         """Learn from a frame without uploads, which fusion has skipped because it has no slots."""
         self.radio.observe_frame(frame, plan, _NO_ARRIVALS)

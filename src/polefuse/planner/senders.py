@@ -81,7 +81,7 @@ def build_senders(
             if 0 < frame - granted_frame < EVIDENCE_WINDOW_FRAMES and sender["is_trusted"]:
                 demands[row]["missing_count"] = max(demands[row]["missing_count"] - 1, 0)
                 demands[row]["presence_value"] *= 1 - arrival_probabilities[pole]
-    # A longer gap means a new owner or too small a budget. Two uploads per intersection would then
+    # A longer gap means a new planner or too small a budget. Two uploads per intersection would
     # spend the frame on headers.
     for demand in demands:
         if frame - demand["granted_frame"] > EVIDENCE_WINDOW_FRAMES:
@@ -90,10 +90,10 @@ def build_senders(
 
 
 @kernel
-def record_grants(histories: Records, senders: Records, frame: int) -> None:
-    """Add the open senders of frame to histories."""
+def record_grants(histories: Records, is_granted: NDArray[np.bool_], frame: int) -> None:
+    """Add the grants of frame to histories."""
     for pole, history in enumerate(histories):
-        if senders[pole]["is_open"] and frame > history["granted_frame"]:
+        if is_granted[pole] and frame > history["granted_frame"]:
             history["earlier_granted_frame"] = history["granted_frame"]
             history["granted_frame"] = frame
 

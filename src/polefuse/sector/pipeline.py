@@ -271,6 +271,10 @@ class SectorPipeline:
             spare_hello_bytes,
         )
 
+    def observe_grants(self, frame: int, pole_rows: Sequence[int]) -> None:
+        """Tell the planner that another replica has granted pole_rows for frame."""
+        self._planner.observe_grants(frame, pole_rows)
+
     def _check_idle(self, frame: int, reasons: Reasons) -> bool:
         if frame - self._active_frame <= MAX_SILENT_FRAMES:
             return False

@@ -2,12 +2,13 @@
 
 import itertools
 import operator
+from collections import deque
 from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import GRANT_WINDOW_FRAMES
+from polefuse.constants import EVIDENCE_WINDOW_FRAMES, GRANT_WINDOW_FRAMES
 from polefuse.planner.centres import remove_centres
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
@@ -104,12 +105,16 @@ class PlanBuilder:
         # By frame, the lowest of the windows that cover it, if any of them sheds frames.
         self._served_counts: dict[int, int] = {}
         self._draft: _Draft | None = None
+        # The frame grants of other replicas that the planner has not observed: frame and rows.
+        self._foreign_grants = deque[tuple[int, list[int]]](maxlen=EVIDENCE_WINDOW_FRAMES)
         self._restored: tuple[Sequence[GrantSet], int, Plan] | None = None  # with its pole count
 
     def adopt_plan(self, frame: int, plan: FramePlan) -> None:
         """Continue from the choices of the replica that planned frame."""
         self.receivers.adopt_exclusions(frame, plan.excluded_nodes)
         self._record_served_count(frame, plan.window_offsets, plan.served_count)
+        if plan.frame_grants.pole_rows:
+            self._foreign_grants.append((frame, plan.frame_grants.pole_rows))
 
     def continue_plan(self, frame: int, phase_ns: int, previous: FramePlan) -> FramePlan:
         """Return what the decided windows imply for frame, whose own plan is not decided."""
@@ -144,6 +149,11 @@ class PlanBuilder:
         is_served = is_frame_served(frame, settings.layout.phase_ns, lowest_count)
         offsets = self._ledger.choose_offsets(frame, not self._load.needs_prompt_plans)
         self._record_served_count(frame, offsets, served_count)
+        while self._foreign_grants:
+            granted_frame, rows = self._foreign_grants.popleft()
+            is_recent = frame - granted_frame <= EVIDENCE_WINDOW_FRAMES
+            if is_recent and get_settings(granted_frame).pole_ids == pipeline.pole_ids:
+                pipeline.observe_grants(granted_frame, rows)
         draft = self._draft
         # The plan of a shed frame only renews windows, for which the previous draft will do.
         if is_served or not (
