@@ -1,4 +1,4 @@
-"""Overloads three workers that share six shards, with and without a node fault, in virtual time.
+"""Overloads three workers that share several shards, with and without a node fault, in virtual time.
 
     python -m benchmarks.overload_schedules [--first-seed N] [--repeats N] [--case TEXT]
 
@@ -18,13 +18,29 @@ from benchmarks.steal_bursts import add_radio_spikes
 from polefuse.constants import DEADLINE_NS, FRAMES_PER_SECOND
 from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
-from tests.support.sector.shared_workers import COSTS_MS, SHARD_COSTS_MS, SharedWorkers
+from tests.support.sector.shared_workers import (
+    COSTS_MS,
+    DOUBLE_PLACEMENTS,
+    PLACEMENTS,
+    PROFILED_COSTS_MS,
+    SHARD_COSTS_MS,
+    SharedWorkers,
+)
 
-# Each table of costs, and the cost factor that saturates three workers.
+
+class CostTable(NamedTuple):
+    costs_ms: dict[str, float]
+    capacity: float  # the factor that saturates three workers
+    placements: list = PLACEMENTS
+    is_stolen: bool = False  # The factor slows the workers, instead of raising the costs.
+
+
 COST_TABLES = {
-    "small": (COSTS_MS, 1.65),
-    "measured": (MEASURED_COSTS_MS, 1.3),
-    "large": (SHARD_COSTS_MS, 1.35),
+    "small": CostTable(COSTS_MS, 1.65),
+    "measured": CostTable(MEASURED_COSTS_MS, 1.3),
+    "large": CostTable(SHARD_COSTS_MS, 1.35),
+    "many": CostTable(PROFILED_COSTS_MS, 1.35, DOUBLE_PLACEMENTS),
+    "slowed": CostTable(PROFILED_COSTS_MS, 5.4, PLACEMENTS[:3], is_stolen=True),
 }
 USUAL_DEMAND = 0.5
 
@@ -43,15 +59,22 @@ class Run(NamedTuple):
     recovered_frames: range  # from 2 s after the overload
 
 
+def set_demand(workers, table, demand):
+    factor = demand * table.capacity
+    workers.set_cost_factor(1 if table.is_stolen else factor)
+    for worker in workers.workers:
+        worker.slowdown = factor if table.is_stolen else 1
+
+
 def play_overload(case, seed):
-    random, (costs_ms, capacity) = Random(seed), COST_TABLES[case.table]
-    workers = SharedWorkers(costs_ms)
+    random, table = Random(seed), COST_TABLES[case.table]
+    workers = SharedWorkers(table.costs_ms, table.placements)
     for index, cluster in enumerate(workers.clusters):
         add_radio_spikes(cluster, seed * len(workers.clusters) + index)
-    workers.set_cost_factor(USUAL_DEMAND * capacity)
+    set_demand(workers, table, USUAL_DEMAND)
     workers.run_frames(10)
     workers.run_ticks(random.randrange(100))
-    workers.set_cost_factor(case.demand * capacity * random.uniform(0.95, 1.05))
+    set_demand(workers, table, case.demand * random.uniform(0.95, 1.05))
     onset_frames = workers.run_frames(FRAMES_PER_SECOND + 1)
     overloaded_frames, fault_frames = workers.run_frames(30 if case.has_fault else 50), range(0)
     if case.has_fault:
@@ -59,7 +82,7 @@ def play_overload(case, seed):
         workers.kill_node(random.randrange(3))
         fault_frames = range(overloaded_frames.stop - 2, workers.run_frames(30).stop)
         overloaded_frames = overloaded_frames[:-2]
-    workers.set_cost_factor(USUAL_DEMAND * capacity)
+    set_demand(workers, table, USUAL_DEMAND)
     recovered_frames = workers.run_frames(35)[20:30]
     return Run(workers, onset_frames, overloaded_frames, fault_frames, recovered_frames)
 

@@ -32,6 +32,18 @@ SHARD_COSTS_MS = {
     "sent_datagram": 0.4,
     "fusion": 28.0,
 }
+# Shards of 75 intersections, from the profile of real overloaded workers: a frame costs about
+# 18 ms, of which a shed one saves two thirds. A new owner's first fusion adds "seeding".
+PROFILED_COSTS_MS = {
+    "input": 0.3,
+    "sent_message": 0.15,
+    "storage_request": 0.5,
+    "decision": 0.35,
+    "received_datagram": 0.1,
+    "sent_datagram": 0.45,
+    "fusion": 9.0,
+    "seeding": 8.0,
+}
 # The part of a fusion before each of its yields, and after the last.
 FUSION_STEP_SHARES = (0.05, 0.2, 0.15, 0.14, 0.11, 0.2, 0.15)
 TICK_NS = MILLISECOND_NS
@@ -87,10 +99,12 @@ class QueuedCluster(Cluster):
 class Worker:
     """Like a server's event loop, alternates between all queued inputs and the first due timer."""
 
-    def __init__(self, node, queue, clusters, fusion_ms):
+    def __init__(self, node, queue, clusters, costs_ms):
         self.node, self.cost_factor = node, 0.1
-        self.load = WorkerLoad(read_cpu_ns=lambda: self.cpu_ns)
-        run_proposal, self._fusion_ms = self.load.meter.run_proposal, fusion_ms
+        self.slowdown = 1  # of all its work, by steal time in short slices
+        self._runnable_ns = self._seeding_ms = 0  # The first counts only during a slowdown.
+        self.load = WorkerLoad(lambda _: self._runnable_ns, lambda: self.cpu_ns)
+        run_proposal, self._costs_ms = self.load.meter.run_proposal, costs_ms
         self.load.meter.run_proposal = lambda now_ns, steps: run_proposal(
             now_ns, self._charge_fusion(steps)
         )
@@ -116,7 +130,9 @@ class Worker:
                 break
             self._add_cost(cost_ms)
             self._start_ns = max(self._busy_until_ns, now_ns - TICK_NS)
-            self._busy_until_ns = self._start_ns + self.cpu_ns - previous_cpu_ns
+            duration_ns = round(self.slowdown * (self.cpu_ns - previous_cpu_ns))
+            self._busy_until_ns = self._start_ns + duration_ns
+            self._runnable_ns += duration_ns * (self.slowdown > 1)
 
     def _add_cost(self, cost_ms):
         self.cpu_ns += round(cost_ms * self.cost_factor * MILLISECOND_NS)
@@ -126,9 +142,9 @@ class Worker:
             try:
                 next(steps)
             except StopIteration as end:
-                self._add_cost(self._fusion_ms * share * (index > 0))
+                self._add_cost(self._costs_ms["fusion"] * share * (index > 0))
                 return end.value
-            self._add_cost(self._fusion_ms * share)
+            self._add_cost(self._costs_ms["fusion"] * share + self._seeding_ms * (index == 0))
             yield
         raise AssertionError("FUSION_STEP_SHARES lacks a step")
 
@@ -151,6 +167,8 @@ class Worker:
             if due:
                 cluster = self._clusters[min(due)[-1]]
                 replica = cluster.replicas[self.node]
+                is_seeding = replica.outcomes.is_result_foreign
+                self._seeding_ms = self._costs_ms.get("seeding", 0) * is_seeding
                 return cluster.execute_input(replica, SectorReplica.handle_timer)
         if not self._polled_count:
             return 0, None
@@ -164,8 +182,7 @@ class SharedWorkers:
     def __init__(self, costs_ms=COSTS_MS, placements=PLACEMENTS):
         queues, self.clusters = [deque() for _ in range(3)], []
         self.workers = [
-            Worker(node, queue, self.clusters, costs_ms["fusion"])
-            for node, queue in enumerate(queues)
+            Worker(node, queue, self.clusters, costs_ms) for node, queue in enumerate(queues)
         ]
         loads = [worker.load for worker in self.workers]
         self.clusters += [QueuedCluster(queues, loads, costs_ms, *item) for item in placements]
