@@ -192,6 +192,10 @@ class Replica(ReplicaQueries):
         offset_ns = frame * FRAME_PERIOD_NS + self._timeline.phase_ns - monotonic_ns
         self._timeline.clock.add_pole_sample(pole, offset_ns, pole_count)
 
+    def may_clock_be_behind(self, now: Instant) -> bool:
+        """Return whether clock_offset_ns may lack a suspension of this machine."""
+        return self._timeline.clock.may_be_behind(now)
+
     def expect_close(
         self,
         frame: int,

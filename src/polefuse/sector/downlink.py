@@ -46,7 +46,12 @@ _Part = tuple[range, GrantSet, Container[int] | None, FrameCollection]
 
 
 class Downlink:
-    """The sending side of one replica run."""
+    """The sending side of one replica run.
+
+    Attributes:
+        may_clock_be_behind: Set by the caller. Hellos then get no reply, since a pole whose clock
+            is set back stays silent for as long.
+    """
 
     def __init__(
         self,
@@ -57,6 +62,7 @@ class Downlink:
     ) -> None:
         self._node, self._sessions = identity.node, sessions
         self._settings, self._bundles = settings, bundles
+        self.may_clock_be_behind = False
         self._sealer = DownlinkSealer(identity.incarnation)
         self._drafts = GrantDrafts()
         self._datagrams: list[bytes] = []  # batches, like the next
@@ -105,6 +111,8 @@ class Downlink:
         self, arrival_ns: int, time_ns: int, hello: Hello, address: Address
     ) -> None:
         """Queue the reply to hello. A pole that cannot upload until it has one gets it twice."""
+        if self.may_clock_be_behind:
+            return
         reply = self._seal_reply(hello.pole, hello.boot_id, hello.frame, arrival_ns, time_ns)
         self._datagrams.append(pack_entry(reply, address))
         if not hello.is_clock_verified:

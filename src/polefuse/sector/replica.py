@@ -130,6 +130,7 @@ class SectorReplica(SectorQueries):
             self._continue_close(now, self._close_steps)
             return
         time_ns = now.monotonic_ns + self.clock_offset_ns
+        self._downlink.may_clock_be_behind = self._replica.may_clock_be_behind(now)
         close_ns = self._proposer.deadline_ns - self.clock_offset_ns
         batch_ns = min(self._batch_deadline_ns, close_ns)
         self._load.record_timer(batch_ns, now.monotonic_ns)

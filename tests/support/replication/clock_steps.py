@@ -37,3 +37,20 @@ def restore_site(cluster, at_s, step_s=0, **fields):
     permit = Permit(accepts_loss=True, current_frame=frame, **fields)
     for process in cluster.processes.values():
         process.deliver_input(process.replica.apply_permit, permit)
+
+
+def build_suspension(at_s, duration_s, node):
+    kinds = FaultKind.PAUSE, FaultKind.ISOLATE
+    return [build_fault(at_s, duration_s, kind, node) for kind in kinds]
+
+
+def stop_monotonic_clocks(cluster):
+    """Make each pause of the schedule of cluster stop the monotonic clock of its node."""
+
+    def subtract_pause(fault):
+        cluster.processes[fault.node]._monotonic_origin_ns -= fault.duration_ns
+
+    for fault in cluster.environment.trace.schedule.faults:
+        if fault.kind is FaultKind.PAUSE:
+            cluster.environment.call_at(fault.at_ns + fault.duration_ns, subtract_pause, fault)
+    return cluster

@@ -23,6 +23,10 @@ The wall clocks | The group
 - Are ahead when all nodes start: Cannot tell this from an outage, and serves at the wrong time. It
   stays ahead after a correction.
 
+A suspended machine's monotonic clock stands still, so its wall clock seems to step ahead. The first
+heartbeat of a peer that has kept running shows the difference, and the member skips that time. A
+suspension of all running members is taken for a step.
+
 While most wall clocks disagree with the group's time, its nodes are not ready, and `polefuse
 status` says why. Retention counts only frames that were served, so neither an outage nor a wrong
 clock brings the expiry of a result forward.

@@ -17,6 +17,10 @@ _TOLERANCE_NS: Final = 40 * MILLISECOND_NS
 _STEP_DELAY_NS: Final = 20 * SECOND_NS
 # It follows no larger step, because moving back stops the results for as long.
 MAX_STEP_NS: Final = 5 * SECOND_NS
+# Two monotonic clocks drift apart by at most the elapsed time over this.
+_DRIFT_DIVISOR: Final = 1000
+# The first heartbeats after a suspension can be as old as its start.
+_SUSPENSION_CHECK_NS: Final = SECOND_NS
 # A hello states only the frame in which it was sent.
 _POLE_TOLERANCE_NS: Final = CLOCK_ERROR_BOUND_NS // 2
 
@@ -34,12 +38,48 @@ class _Sample(msgspec.Struct, frozen=True, gc=False):
         return max(self.lowest_ns - lag_ns, min(offset_ns, self.highest_ns - lag_ns))
 
 
+class _Lead(msgspec.Struct, frozen=True, gc=False):
+    """An upper bound on a peer's monotonic clock minus the local one with its suspensions."""
+
+    incarnation: int
+    highest_ns: int
+    taken_ns: int
+
+
 class _AnchoredClock:
     """The local wall clock without its sudden or large steps, as an offset from monotonic time."""
 
     def __init__(self, offset_ns: int, now: Instant) -> None:
         self.offset_ns = self._anchor_ns = self._wall_offset_ns = offset_ns
         self._step_time_ns = now.monotonic_ns
+        self._suspended_ns = 0  # the total for which the monotonic clock has stood still
+        self._leads: dict[int, _Lead] = {}  # by node
+
+    def has_new_step(self, now: Instant) -> bool:
+        """Return whether the wall clock has just stepped ahead of this clock."""
+        wall_offset_ns = now.wall_ns - now.monotonic_ns
+        return wall_offset_ns > self.offset_ns + _TOLERANCE_NS and (
+            wall_offset_ns > self._wall_offset_ns + _TOLERANCE_NS
+            or now.monotonic_ns < self._step_time_ns + _SUSPENSION_CHECK_NS
+        )
+
+    def skip_suspension(self, now: Instant, node: int, summary: Summary, width_ns: int) -> None:
+        """Advance as far as both the wall clock and the monotonic clock of node have gained.
+
+        The monotonic clock of a suspended machine stands still. Only a peer's can tell that from a
+        step of the wall clock. summary is at most width_ns old.
+        """
+        lowest_ns = summary.monotonic_ns - now.monotonic_ns - self._suspended_ns
+        highest_ns = lowest_ns + width_ns
+        if (lead := self._leads.get(node)) and lead.incarnation == summary.incarnation:
+            expected_ns = lead.highest_ns + (now.monotonic_ns - lead.taken_ns) // _DRIFT_DIVISOR
+            step_ns = now.wall_ns - now.monotonic_ns - self.offset_ns
+            suspended_ns = max(min(lowest_ns - expected_ns, step_ns), 0)
+            self.offset_ns += suspended_ns
+            self._anchor_ns += suspended_ns
+            self._suspended_ns += suspended_ns
+            highest_ns = min(highest_ns - suspended_ns, expected_ns)
+        self._leads[node] = _Lead(summary.incarnation, highest_ns, now.monotonic_ns)
 
     def follow_wall_clock(self, now: Instant, group_offset_ns: int) -> None:
         wall_offset_ns = now.wall_ns - now.monotonic_ns
@@ -53,7 +93,7 @@ class _AnchoredClock:
                 self._anchor_ns = self.offset_ns
             self.offset_ns = wall_offset_ns
         elif step_ns > MAX_STEP_NS and abs(wall_offset_ns - group_offset_ns) <= _TOLERANCE_NS:
-            # The monotonic clock has stood still, as in a suspended machine.
+            # This machine was suspended, and its peers have restarted meanwhile.
             self.offset_ns = self._anchor_ns = wall_offset_ns
 
 
@@ -88,6 +128,10 @@ class GroupClock:
         """Whether it has heard another member's wall clock, and cannot tell which one is right."""
         return bool(self._samples) and not self.is_synchronized
 
+    def may_be_behind(self, now: Instant) -> bool:
+        """Return whether this machine may just have resumed from a suspension."""
+        return self._anchored is not None and self._anchored.has_new_step(now)
+
     def add_pole_sample(self, pole: int, offset_ns: int, pole_count: int) -> None:
         """Record the offset of a pole, one of pole_count, that took its time from the group."""
         self._pole_offsets_ns[pole], self._pole_count = offset_ns, pole_count
@@ -110,6 +154,7 @@ class GroupClock:
         if adopts_anchor:
             self._anchored = _AnchoredClock(self.offset_ns, now)
         if self._anchored is not None:
+            self._anchored.skip_suspension(now, node, summary, highest_ns - lowest_ns)
             self._anchored.follow_wall_clock(now, self.offset_ns)
             own_offset_ns = self._anchored.offset_ns
         elif self._is_nearer_to_poles(latest_ns := max(self._list_wall_offsets_ns(now))):

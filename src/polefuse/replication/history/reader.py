@@ -85,9 +85,10 @@ class Reader:
         if frame < self._learner.expiry_frame:
             return ReadStatus.EXPIRED
         if frame > max(self._fence.highest_frame, self._timeline.get_current_frame()):
-            return (
-                ReadStatus.NOT_YET if self._timeline.clock.is_synchronized else ReadStatus.UNKNOWN
-            )
+            clock, now = self._timeline.clock, self._timeline.now
+            is_past = clock.may_be_behind(now) and frame <= self._timeline.get_frame_at(now.wall_ns)
+            is_future = clock.is_synchronized and not is_past
+            return ReadStatus.NOT_YET if is_future else ReadStatus.UNKNOWN
         return None
 
     def _continue_read(self, read: _Read) -> None:
