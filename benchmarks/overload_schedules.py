@@ -1,4 +1,4 @@
-"""Overloads three workers that share several shards, with and without a node fault, in virtual time.
+"""Overloads three workers that share some shards, with and without a node fault, in virtual time.
 
     python -m benchmarks.overload_schedules [--first-seed N] [--repeats N] [--case TEXT]
 
