@@ -22,6 +22,8 @@ that cannot reach the controller silences nobody. The two times differ so that a
 **Two failures of a test.** `test_no_failover_duplicates_interrupts_or_leaves_a_request` once saw a request of 4.7 s instead of 6.5, on four cores that also ran two other clusters and two test workers.
 It then passed three times side by side. We suspected the handover, but `test_primary_that_yields_until_it_has_results_continues_the_request` passes at every delay. A second without results, which ends a request by design, is the likelier cause.
 It later failed in CI with 6.1 s. A standby waits up to 2.4 s for its turn, and [a change of the scores](bug-cluttered-positions.md) had cut the normal request from 9.2 to 8.6 s. That is undone, but does not explain 4.7 s.
+Beside nine busy loops on one core, a traced run had a request of 6.2 s that ended on time. The standby had seen the bus 1 s late and so missed its turn, which costs 2 s. At the worst phase of the clock, a missed turn gives 4.9 s.
+In 42 traced requests with 3 to 9 such loops, none ended early. [The test was wrong](replaced-tests.md) to count the designed wait against its margin.
 
 **In an outage.** A second tester found that a primary with an old saved map still displaced the standby while neither reached a node. A primary that has never had an outcome now yields to a standby that has
 (`test_only_a_primary_without_any_outcome_yields_in_an_outage`).

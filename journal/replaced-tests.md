@@ -349,3 +349,9 @@ The schedules' checker now allows `NOT_YET` for a frame that a saturated worker 
 - `test_old_results_are_not_live` made the browser's clock fast before the sign-in, which is the case that [must not read as a delay](bug-pages-lose-work.md). It now steps the clock afterwards, and asserts the same.
 - `test_invalid_or_overtaken_map_is_refused_…` expects the merged draft of four features instead of three, and also that it can then be saved.
 - `test_poles_attach_although_copies_from_many_addresses_arrive_first` moved to `sector/test_uplink_security.py`, and gained two harder cases.
+
+## Slow servers
+
+- `test_no_failover_duplicates_interrupts_or_leaves_a_request` demanded 6.5 s of each request, although a standby waits up to 2.4 s for its turn by design. That left 0.3 s for the machine's speed, depending on the second in which the test began.
+  It now adds that wait for the two requests that a standby makes, and checks their ends as before. `test_standby_requests_within_its_first_turn_at_every_phase_of_the_clock` bounds the wait in virtual time: by 2.5 s at 20 phases, instead of 2.7 s at one.
+- `test_kill_beside_starved_survivors_skips_no_frame` moved unchanged to `sector/test_slow_survivor.py`.

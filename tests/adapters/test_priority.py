@@ -173,6 +173,18 @@ def test_no_failover_leaves_a_request_duplicated_or_standing(fault, loss):
         assert signal.max_open_count == 1 and not signal.controller.priority.rows, seed
 
 
+@pytest.mark.parametrize("start_s", [5 + step / 10 for step in range(20)])
+def test_standby_requests_within_its_first_turn_at_every_phase_of_the_clock(start_s):
+    times_s = []
+    for name in ("primary", "standby"):
+        signal = VirtualSignal(FEATURES, drive_north("bus", start_s))
+        signal.start_adapter(name)
+        signal.run_until(start_s + 4)
+        times_s += signal.list_message_times("request")
+    primary_s, standby_s = times_s
+    assert primary_s < start_s + 1 and standby_s < primary_s + 2.5
+
+
 def test_standby_continues_the_request_of_a_dead_primary():
     signal = run_signal(BUS, 0)
     signal.start_adapter("standby")

@@ -28,19 +28,25 @@ from tests.support.client.client import (
 )
 
 
-async def collect_until_silence(client, urls):
+async def collect_until_silence(client, urls, last_frame=5):
     events = []
     async with aclosing(client.subscribe(0)) as stream:
         async for event in stream:
             if not isinstance(event, Unavailable):
                 events.append(event.frame if isinstance(event, Result) else event)
-            elif events[-1:] == [5]:
+            elif events[-1:] == [last_frame]:
                 return events
 
 
 def test_subscription_drops_duplicates_and_reports_gap_and_silence():
     events = run_against_replicas([[], [1, 2, 5], [1, 2]], collect_until_silence)
     assert events == [1, 2, Gap(3, 4), 5]
+
+
+def test_prompt_consumer_gets_all_frames_of_a_burst(monkeypatch):
+    monkeypatch.setattr("polefuse.client.subscription._MIN_PENDING_S", 60)  # on any machine
+    events = run_against_replicas([range(1, 41)], lambda *site: collect_until_silence(*site, 40))
+    assert events == [*range(1, 41)]
 
 
 @pytest.mark.parametrize("binary", [False, True])

@@ -3,6 +3,7 @@
 import pytest
 
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
+from tests.support.sector.shared_workers import SharedWorkers
 from tests.support.sector.slow_survivor import PROFILED_COSTS_MS, SLOW_NODE, play_slow_survivor
 from tests.support.sector_cluster import RADIO_DELAY_NS, start_cluster
 
@@ -111,3 +112,17 @@ def test_standby_whose_relays_were_late_is_not_replaced_by_a_slow_member():
     cluster.filter_uplink = lambda _: RADIO_DELAY_NS
     cluster.run_frames(6)
     assert set(cluster.get_status().receivers) == {owner_node, standby_node}
+
+
+def test_kill_beside_starved_survivors_skips_no_frame():
+    workers = SharedWorkers()
+    workers.set_cost_factor(0.5)
+    for worker in workers.workers:
+        worker.stolen_share = 0.95
+    workers.run_frames(10)
+    workers.kill_node(0)
+    frames = workers.run_frames(20)
+    for worker in workers.workers:
+        worker.stolen_share = 0
+    workers.run_frames(30)
+    assert all(frame in cluster.outcomes for cluster in workers.clusters for frame in frames)

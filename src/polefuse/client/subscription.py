@@ -30,8 +30,10 @@ _DEADLINE_S: Final = DEADLINE_NS / SECOND_NS
 # Two consecutive on-time outcomes are never further apart.
 _SILENCE_TIMEOUT_S: Final = FRAME_PERIOD_S + _DEADLINE_S
 _RECONNECT_INTERVAL_S: Final = 0.5
-# A consumer that is further behind skips to newer frames.
+# A consumer that is further behind skips to newer frames. Late frames arrive together, so each
+# also waits for the consumer for this long.
 _MAX_PENDING_COUNT: Final = 5
+_MIN_PENDING_S: Final = _DEADLINE_S
 # A removed intersection's own stream answers 410, and a sector stream can answer 404.
 _REMOVAL_STATUSES: Final = (HTTPStatus.GONE, HTTPStatus.NOT_FOUND)
 
@@ -77,6 +79,7 @@ class Subscription:
         self._get_shared_streams = get_shared_streams
         self._shared_streams: SharedStreams | None = None
         self._pending: dict[int, Result] = {}
+        self._arrival_times_s: dict[int, float] = {}  # of _pending
         self._next_frame: int | None = None
         self._result_after_gap: Result | None = None  # Newer frames must not displace it.
         self._last_outcome_s = time.monotonic()
@@ -113,7 +116,9 @@ class Subscription:
             return Unavailable(silence_s, self._last_error, self._is_removed)
         if self._next_frame is not None and self._next_frame not in self._pending:
             await self._wait_for_next_frame()
+        self._skip_old_outcomes()
         frame, expected_frame = min(self._pending), self._next_frame
+        del self._arrival_times_s[frame]
         result, self._next_frame = self._pending.pop(frame), frame + 1
         if expected_frame is not None and frame > expected_frame:
             self._result_after_gap = result
@@ -250,7 +255,14 @@ class Subscription:
             return
         self._pending[frame] = result = self._format.parse_result(data)
         self._is_late = time.time() - result.capture_time_ms / 1000 > _DEADLINE_S
-        if len(self._pending) > _MAX_PENDING_COUNT:
-            del self._pending[min(self._pending)]
-        self._last_outcome_s, self._last_error = time.monotonic(), ""
+        self._arrival_times_s[frame] = self._last_outcome_s = time.monotonic()
+        self._last_error = ""
+        self._skip_old_outcomes()
         self._changed.set()
+
+    def _skip_old_outcomes(self) -> None:
+        while len(self._pending) > _MAX_PENDING_COUNT:
+            frame = min(self._pending)
+            if time.monotonic() < self._arrival_times_s[frame] + _MIN_PENDING_S:
+                return
+            del self._pending[frame], self._arrival_times_s[frame]

@@ -94,13 +94,15 @@ class ReadAnswer(NamedTuple):
 class Effects(msgspec.Struct, gc=False):
     """What the caller must do after an input. Sending messages first minimizes commit latency.
 
-    decisions is the live stream: frames only increase, and a frame that this replica learns too
-    late is skipped and stays available through Replica.read_outcomes.
+    The frames of decisions only increase, and one that is learned too late for its plan is skipped.
+    publications is the same sequence for subscribers, which waits for such frames and includes
+    them. What it skips stays available through Replica.read_outcomes.
     """
 
     messages: list[PeerMessage] = msgspec.field(default_factory=list)
     storage_requests: list[StorageRequest] = msgspec.field(default_factory=list)
     decisions: list[Decision] = msgspec.field(default_factory=list)
+    publications: list[Decision] = msgspec.field(default_factory=list)
     proposal_requests: list[ProposalRequest] = msgspec.field(default_factory=list)
     read_answers: list[ReadAnswer] = msgspec.field(default_factory=list)
 

@@ -151,6 +151,8 @@ class Replica(ReplicaQueries):
             self._reader.poll_reads()
         if now.monotonic_ns >= self._copier.deadline_ns:
             self._copier.request_entries()
+        if now.monotonic_ns >= self._publications.deadline_ns:
+            self._stream_decisions()
         if now.monotonic_ns >= self._tick_ns:
             self._run_periodic_work()
         self._finish_input()
@@ -287,7 +289,9 @@ class Replica(ReplicaQueries):
                 takeovers.take_over_frames()
             if not local_messages:
                 break
-        history_ns = min(self._reader.deadline_ns, self._copier.deadline_ns)
+        history_ns = min(
+            self._reader.deadline_ns, self._copier.deadline_ns, self._publications.deadline_ns
+        )
         self._deadline_ns = min(takeovers.deadline_ns, round_ns, self._tick_ns, history_ns)
 
     def _load_votes(self) -> None:
@@ -336,10 +340,8 @@ class Replica(ReplicaQueries):
         self._takeovers.reset_deadline()
         if self._breaker.is_suspended:
             self._seal_without_owner()
-        if self._timeline.clock.is_synchronized and not learner.is_backlogged:
-            self._outages.fill_outages(
-                self._acceptor.get_sealed_frame(), self._breaker.is_recovering
-            )
+        if self._may_repair:
+            self._fill_outages()
             self._segments.request_segment()
             self._copier.resume_copy()
             self._scrubber.scrub_batch()

@@ -32,11 +32,13 @@ from polefuse.replication.membership.epochs import EpochList
 from polefuse.replication.membership.group_view import MutableMembership
 from polefuse.replication.membership.reconfiguration import Reconfigurer
 from polefuse.replication.outbox import Outbox
+from polefuse.replication.publication import PublicationQueue
 from polefuse.replication.recovery.disk_losses import DiskLosses
 from polefuse.replication.recovery.fence import Fence
 from polefuse.replication.status import StatusBuilder
 from polefuse.storage.values import (
     LOST_OUTCOME,
+    NO_FRAME,
     EpochSettings,
     Owner,
     Span,
@@ -139,6 +141,9 @@ class ReplicaRoles:
         self._sources = sources = HistorySources(
             timeline, membership, outbox, fence, learner, proofs, convert_outage
         )
+        self._publications = PublicationQueue(
+            timeline, membership, outbox, learner, proposer, sources
+        )
         self._reader = Reader(
             timeline, membership, outbox, fence, learner, sources, losses, retention
         )
@@ -163,7 +168,7 @@ class ReplicaRoles:
             self._stream.request_missed_decisions()
 
     def _stream_decisions(self) -> None:
-        for decision in self._stream.take_decisions():
+        for decision in (decisions := self._stream.take_decisions()):
             if decision.outcome == LOST_OUTCOME:
                 continue
             self._outbox.effects.decisions.append(decision)
@@ -177,3 +182,18 @@ class ReplicaRoles:
                 value = self._proposer.proposals.get(frame)  # made while this commit was stalled
                 if value and self._ownership.claim_owner_ballot(frame):
                     self._proposer.submit_proposal(frame, value, is_owner=True, hedge_ns=0)
+        self._publications.publish_decisions(decisions)
+        if self._publications.find_held_frame() != NO_FRAME and self._may_repair:
+            self._fill_outages()
+
+    @property
+    def _may_repair(self) -> bool:
+        return self._timeline.clock.is_synchronized and not self._learner.is_backlogged
+
+    def _fill_outages(self) -> None:
+        self._outages.fill_outages(
+            self._acceptor.get_sealed_frame(),
+            self._breaker.is_recovering,
+            self._publications.find_held_frame(),
+            self._timing.round_timeout_ns,
+        )

@@ -208,7 +208,7 @@ class SectorReplica(SectorQueries):
         return self._replica.list_role_orders(now)
 
     def take_effects(self) -> Effects:
-        """Return the effects since the previous call, whose proposal_requests are handled."""
+        """Return the effects since the previous call. Their decisions are those to publish."""
         effects, self._effects = self._effects, None
         return effects or Effects()
 
@@ -294,10 +294,11 @@ class SectorReplica(SectorQueries):
             effects.messages += new.messages
             effects.storage_requests += new.storage_requests
             effects.read_answers += new.read_answers
-        if decisions or new.proposal_requests:
+        if decisions or new.publications or new.proposal_requests:
             time_ns = now.monotonic_ns + self.clock_offset_ns
             for decision in decisions:
                 self._decisions.apply_decision(time_ns, decision, effects)
+            for decision in new.publications:
                 self._queue_decision(time_ns, decision, effects)
             self._proposer.update_requests(time_ns, new.proposal_requests)
             self._schedule_batch(time_ns)

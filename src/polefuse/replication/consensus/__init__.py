@@ -54,9 +54,10 @@ decided. The missed frames are filled two ranges at a time. That round can also 
 saturated group still completes a site change.
 
 The owner's plans close early enough to leave time for a takeover at the measured round trips. From
-400 ms on, a takeover that finds no value proposes an `outage` abstain. The live stream is in frame
-order. A replica asks its peers for a frame that blocks it, and skips a frame that is still unknown
-after 800 ms.
+400 ms on, a takeover that finds no value proposes an `outage` abstain. Decisions are applied in
+frame order. A replica asks its peers for a frame that blocks them, and skips a frame that is still
+unknown after 800 ms. Its subscribers wait longer, while such frames are filled at once: see
+publication.py.
 
 Choice of owner
 ---------------

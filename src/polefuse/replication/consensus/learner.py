@@ -122,7 +122,8 @@ class Learner:
 
     def receive_decision_request(self, node: int, message: DecisionRequest) -> None:
         """Send node those of the requested values that are cached."""
-        self.send_spans((node,), [self.cache[key] for key in message.frames if key in self.cache])
+        spans = filter(None, map(self.find_cached_span, message.frames))
+        self.send_spans((node,), [*{span.start: span for span in spans}.values()])
 
     def send_spans(self, nodes: Iterable[int], spans: list[Span], is_bulk: bool = False) -> None:
         """Announce the decided spans, if there are any, to nodes."""

@@ -11,7 +11,7 @@ from polefuse.replication.limits import NEVER_NS, PEER_TIMEOUT_NS, ROUND_TIMEOUT
 from polefuse.replication.membership.group_view import Membership
 from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.limits import MAX_FRAME
-from polefuse.storage.values import LOST_OUTCOME, Span, Value
+from polefuse.storage.values import LOST_OUTCOME, NO_FRAME, Span, Value
 
 _MAX_ROUND_COUNT: Final = 16
 _CONGESTED_ROUND_COUNT: Final = 2  # in progress at once
@@ -33,14 +33,20 @@ class OutageFiller:
         """Give a peer's round for past frames the time to finish."""
         self._progress_ns = self._timeline.now.monotonic_ns
 
-    def fill_outages(self, sealed_frame: int | None, is_congested: bool) -> None:
-        """Start rounds for the past frames that no reachable replica knows."""
+    def fill_outages(
+        self, sealed_frame: int | None, is_congested: bool, held_frame: int, round_timeout_ns: int
+    ) -> None:
+        """Start rounds for the past frames that no reachable replica knows.
+
+        Subscribers are waiting for those before held_frame, unless it is NO_FRAME. The turns are
+        then round_timeout_ns apart.
+        """
         membership, proposer = self._membership, self._proposer
         undecided, now_ns = self._learner.find_undecided_frames(), self._timeline.now.monotonic_ns
         if undecided.bounds:
             # A slow round may still decide the younger frames.
             stop = self._timeline.get_current_frame() - ROUND_TIMEOUT_NS // FRAME_PERIOD_NS
-            undecided.remove_range(stop, MAX_FRAME)
+            undecided.remove_range(max(stop, held_frame), MAX_FRAME)
         if not undecided.bounds:
             self._progress_ns = now_ns
             return
@@ -51,6 +57,7 @@ class OutageFiller:
                     undecided.remove_range(start, stop)
         # A peer's round for a damaged frame gets no vote from this replica, so it does not wait.
         idle_ns = NEVER_NS if self._learner.damaged.bounds else now_ns - self._progress_ns
+        turn_ns = PEER_TIMEOUT_NS if held_frame == NO_FRAME else round_timeout_ns
         ranges = (
             (start, stop)
             for start, stop in self._split_ranges(undecided, sealed_frame)
@@ -67,7 +74,7 @@ class OutageFiller:
             if (
                 epoch is not None
                 and membership.node in nodes
-                and idle_ns >= nodes.index(membership.node) * PEER_TIMEOUT_NS
+                and idle_ns >= nodes.index(membership.node) * turn_ns
                 and not proposer.has_round(start, stop)
             ):
                 proposer.start_prepare(start, stop, epoch)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from itertools import chain, pairwise
 from typing import Final
 
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, PLAN_LEAD_FRAMES
@@ -41,7 +42,8 @@ def index_served_outcomes(trace: Trace) -> dict[int, ServedOutcome]:
         ServedOutcome(item.time_ns, item.node, item.decision.frame, item.decision.outcome)
         for item in trace.deliveries
     ]
-    served = {item.frame: item for item in reversed(outcomes)}
+    outcomes += chain.from_iterable(trace.publications.values())
+    served = {item.frame: item for item in sorted(outcomes, reverse=True)}
     for time_ns, node, answer, _ in trace.rereads:
         for frame, outcome in enumerate(answer.outcomes, answer.first_frame):
             if frame not in served or time_ns < served[frame].time_ns:
@@ -59,6 +61,9 @@ def check_agreement(trace: Trace) -> Iterator[str]:
         if delivery.decision != first.decision or has_other_revision:
             yield f"{delivery} differs from {first}"
     outcomes = {frame: item.decision.outcome for frame, item in first_deliveries.items()}
+    for item in chain.from_iterable(trace.publications.values()):
+        if outcomes.setdefault(item.frame, item.outcome) != item.outcome:
+            yield f"{item} differs from {outcomes[item.frame]!r}"
     for reread in trace.rereads:
         for frame, outcome in enumerate(reread.answer.outcomes, reread.answer.first_frame):
             if outcomes.setdefault(frame, outcome) != outcome:
@@ -133,10 +138,15 @@ def check_stream_order(trace: Trace) -> Iterator[str]:
         if delivery.decision.frame <= newest_frames.get(delivery.incarnation, 0):
             yield f"{delivery} is out of order"
         newest_frames[delivery.incarnation] = delivery.decision.frame
+    for publications in trace.publications.values():
+        for previous, item in pairwise(publications):
+            if item.frame <= previous.frame:
+                yield f"{item} is published out of order"
 
 
 def check_stream_gaps(trace: Trace) -> Iterator[str]:
-    """With a single fault, the live streams of the other nodes skip no frame."""
+    """With a single fault, the live streams of the other nodes skip and hold no frame."""
+    published = {item[:3] for item in chain.from_iterable(trace.publications.values())}
     schedule, newest_frames = trace.schedule, dict[int, int]()
     healthy_nodes = {*INITIAL_MEMBERS}.difference(fault.node for fault in schedule.faults)
     healthy_nodes.intersection_update(*(change.members for change in schedule.changes))
@@ -144,6 +154,8 @@ def check_stream_gaps(trace: Trace) -> Iterator[str]:
         frame, node = delivery.decision.frame, delivery.node
         if node in healthy_nodes and newest_frames.get(node, frame) < frame - 1:
             yield f"{delivery} follows frame {newest_frames[node]}"
+        if node in healthy_nodes and (delivery.time_ns, node, frame) not in published:
+            yield f"{delivery} was not published at once"
         newest_frames[node] = frame
 
 

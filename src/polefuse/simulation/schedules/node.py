@@ -22,7 +22,13 @@ from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
 from polefuse.replication.replica import Replica
 from polefuse.simulation.schedules.environment import Environment, ObservedDisk, ProcessKilledError
 from polefuse.simulation.schedules.schedule import FaultKind, draw_duration_ns
-from polefuse.simulation.schedules.trace import FIRST_FRAME, Delivery, Reread, SavedProof
+from polefuse.simulation.schedules.trace import (
+    FIRST_FRAME,
+    Delivery,
+    Reread,
+    SavedProof,
+    ServedOutcome,
+)
 from polefuse.storage.executor import Storage
 from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.requests import (
@@ -164,6 +170,10 @@ class NodeProcess:
                 self._schedule_batch(queue)
         for decision in effects.decisions:
             self._record_decision(decision)
+        environment.trace.publications[self.replica.identity.incarnation] += [
+            ServedOutcome(environment.now_ns, self.node, item.frame, item.outcome)
+            for item in effects.publications
+        ]
         for proposal_request in effects.proposal_requests:
             self._schedule_proposal(proposal_request)
         for answer in effects.read_answers:

@@ -25,7 +25,7 @@ def get_frame(time_ns: int) -> int:
 
 
 class Delivery(NamedTuple):
-    """A decision in the live stream of node, with the revisions that node knows for its frame."""
+    """A decision that node has applied, with the revisions that node knows for its frame."""
 
     time_ns: int
     node: int
@@ -85,6 +85,8 @@ class Trace:
 
     schedule: Schedule
     deliveries: list[Delivery] = field(default_factory=list)
+    # By incarnation. They include the frames that it learned too late for a delivery.
+    publications: dict[int, list[ServedOutcome]] = field(default_factory=lambda: defaultdict(list))
     rereads: list[Reread] = field(default_factory=list)
     proofs: list[SavedProof] = field(default_factory=list)
     restarts: list[Restart] = field(default_factory=list)
