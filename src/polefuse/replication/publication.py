@@ -79,7 +79,7 @@ class PublicationQueue:
         max_count = len(publications) + _BATCH_FRAMES
         while self._held and len(publications) < max_count:
             frame, stop_frame = self._next_frame, self._held[0][0].frame
-            if frame == stop_frame or self._timeline.get_age_ns(frame) > _MAX_GAP_AGE_NS:
+            if frame >= stop_frame or self._timeline.get_age_ns(frame) > _MAX_GAP_AGE_NS:
                 self._publish_decision(self._held.popleft()[0])
             elif decision := self._find_decision(frame):
                 self._publish_decision(decision)
