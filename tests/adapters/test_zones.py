@@ -4,6 +4,7 @@ import asyncio
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from polefuse.adapters.controller_file import ControllerSettings, load_controllers
 from polefuse.adapters.detectors import DetectorBank
@@ -62,6 +63,15 @@ def list_calls(features, list_objects, duration_s=20, range_m=200, **fields):
 )
 def test_zone_selects_by_class_direction_and_speed(properties, item, is_called):
     assert list_calls([build_zone(**properties)], lambda _: [item], 1) == [0] * is_called
+
+
+@pytest.mark.parametrize("sign", [1, -1], ids=["approach", "no_approach"])
+def test_waiting_vehicle_of_unknown_heading_calls_its_own_lane_only(sign):
+    bus = replace(build_road_user("bus", -20 * sign), x_m=2, heading_rad=0.0, length_m=12)
+    own_zone = build_zone(build_rectangle(0.5, -16 * sign, 3.5, -10 * sign))
+    other_zone = build_zone(build_rectangle(5, -25 * sign, 7, -15 * sign))
+    assert list_calls([own_zone], lambda _: [bus], 1) == [0]
+    assert list_calls([other_zone], lambda _: [bus], 1) == []
 
 
 def test_ignored_area_hides_a_parked_car():

@@ -1,7 +1,11 @@
-"""The safe reading of objects whose class or identity a result leaves open."""
+"""The safe reading of objects whose class, identity or heading a result leaves open."""
 
 import itertools
+import math
 
+from msgspec.structs import replace
+
+from polefuse.adapters.zones import MIN_MOVING_SPEED_M_S, VEHICLE_CLASSES
 from polefuse.maps.geometry import IntersectionMap
 from polefuse.results.schema import DetectedObject, Result
 
@@ -27,6 +31,23 @@ def list_possible_classes(item: DetectedObject) -> tuple[str, ...]:
 def has_class(item: DetectedObject, classes: frozenset[str]) -> bool:
     """Return whether one of the possible classes of item is in classes."""
     return item.class_name in classes or item.alternative_class in classes
+
+
+def infer_heading(item: DetectedObject, geometry: IntersectionMap) -> DetectedObject:
+    """Return item along its street if it is a vehicle whose heading_rad of 0 may mean unknown.
+
+    Outside the approaches, a street to the north or south is taken to lead to the centre.
+    """
+    if item.heading_rad or item.class_name not in VEHICLE_CLASSES:
+        return item
+    if math.hypot(item.vx_m_s, item.vy_m_s) >= MIN_MOVING_SPEED_M_S:
+        return item
+    for approach in geometry.approaches:
+        if approach.contains_point(item.x_m, item.y_m):
+            return replace(item, heading_rad=approach.heading_rad)
+    if abs(item.y_m) > abs(item.x_m):
+        return replace(item, heading_rad=math.atan2(-item.y_m, -item.x_m))
+    return item
 
 
 def exclude_ignored(

@@ -7,7 +7,7 @@ from typing import Final
 
 import shapely
 
-from polefuse.adapters.ambiguity import exclude_ignored, has_class, select_objects
+from polefuse.adapters.ambiguity import exclude_ignored, has_class, infer_heading, select_objects
 from polefuse.adapters.controller_file import ControllerSettings, Group, Zone, locate_detector
 from polefuse.adapters.site_clock import compute_age_s
 from polefuse.adapters.zones import (
@@ -111,7 +111,11 @@ class DetectorBank:
         unobserved = self._find_unobserved_zones(result, monotonic_s) | self._distant
         valid_until_s = monotonic_s + self._settings.fail_safe_s - compute_age_s(result, unix_s)
         objects = exclude_ignored(select_objects(result, self._settings.min_score), self._map)
-        boxes = [build_footprint(item) for item in objects if has_class(item, self._classes)]
+        boxes = [
+            build_footprint(infer_heading(item, self._map))
+            for item in objects
+            if has_class(item, self._classes)
+        ]
         footprints = {
             classes: [box for box in boxes if has_class(box.item, classes)]
             for classes in self._class_sets
