@@ -7,7 +7,7 @@ from polefuse.codec.bundle import load_bundle
 from polefuse.constants import CLASS_NAMES
 from polefuse.pole import DetectionEncoder
 from polefuse.pole.detection_lines import convert_boxes
-from polefuse.pole.labels import Role, get_label, select_road_users
+from polefuse.pole.labels import Role, TwoWheelerHistory, get_label, select_road_users
 from polefuse.simulation.replay.files import load_recording
 from tests.support.simulation.recordings import write_rows
 
@@ -16,9 +16,10 @@ def build_box(name, offset_m=0j, score=0.9, **fields):
     return {"x_m": 20 + offset_m.real, "y_m": offset_m.imag, "score": score, "class": name} | fields
 
 
-def list_classes(*items):
+def list_classes(*items, capture_ns=0, history=None):
     boxes, names = convert_boxes(items)
-    users, _ = select_road_users(boxes, list(map(get_label, names)))
+    labels, history = list(map(get_label, names)), history or TwoWheelerHistory()
+    users, _ = select_road_users(boxes, labels, capture_ns, history)
     return [CLASS_NAMES[index] for index in users["class_index"]]
 
 
@@ -63,7 +64,8 @@ def test_unknown_label_is_logged_and_is_no_empty_road(score, is_truncated, caplo
         ([build_box("bicycle"), build_box("person", 1.5 + 0.3j)], ["cyclist"]),
         ([build_box("motorcycle", score=0.6), build_box("person", 1.5)], ["car"]),
         ([build_box("car"), build_box("person", 0.5 + 0.4j, 0.6)], ["car"]),
-        ([build_box("bus", heading_rad=np.pi / 2), build_box("person", 5j)], ["bus"]),
+        ([build_box("bus", heading_rad=np.pi / 2), build_box("person", 2.8j)], ["bus"]),
+        ([build_box("bus", heading_rad=np.pi / 2, length_m=12), build_box("person", 5j)], ["bus"]),
     ],
 )
 def test_person_on_a_vehicle_is_no_pedestrian(boxes, expected):
@@ -81,10 +83,23 @@ def test_person_on_a_vehicle_is_no_pedestrian(boxes, expected):
         [build_box("car"), build_box("person", 1.3)],
         [build_box("car", score=0.55), build_box("person")],
         [build_box("bus", heading_rad=0), build_box("person", 5j)],
+        [build_box("bus", heading_rad=0), build_box("person", 4.8)],  # before a minibus
+        [build_box("truck", heading_rad=0), build_box("person", 3.6)],  # before a pickup
     ],
 )
 def test_person_beside_a_vehicle_or_on_a_doubtful_one_is_a_pedestrian(boxes):
     assert list_classes(*boxes).count("pedestrian") == 1
+
+
+@pytest.mark.parametrize("rate_hz", [2, 10, 30])
+@pytest.mark.parametrize(("speed_m_s", "has_pedestrian"), [(0, True), (3, False), (8, False)])
+def test_person_behind_a_bicycle_rides_it_only_if_it_moves(speed_m_s, has_pedestrian, rate_hz):
+    encoder, generator = DetectionEncoder(load_bundle("detections"), 0), np.random.default_rng(0)
+    for time_s in np.arange(-2, 0.01, 1 / rate_hz):
+        offset_m = speed_m_s * time_s * 1j + generator.normal(0, 0.15)
+        boxes = [build_box("bicycle", offset_m), build_box("person", offset_m + 1.5)]
+        encoder.submit_image(boxes, round((10 + time_s) * 1e9))
+    assert np.count_nonzero(encoder.encode_frame(0).salience) == 1 + has_pedestrian
 
 
 def test_recording_has_the_labels_of_live_input(tmp_path, caplog):

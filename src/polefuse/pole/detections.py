@@ -39,7 +39,13 @@ from polefuse.pole.encoder import (
     SensorOutput,
     ServiceState,
 )
-from polefuse.pole.labels import UNKNOWN_LABEL_WARNING, Role, get_label, select_road_users
+from polefuse.pole.labels import (
+    UNKNOWN_LABEL_WARNING,
+    Role,
+    TwoWheelerHistory,
+    get_label,
+    select_road_users,
+)
 from polefuse.wire.field_of_view import FieldOfView
 from polefuse.wire.long_range import MAX_LONG_RANGE_M
 
@@ -127,6 +133,7 @@ class DetectionEncoder:
         self._stamping_sensors: set[str] = set()  # their lines have stated a time
         self._image_indices: dict[str, int | None] = {}  # of each sensor's newest image
         self._fields_m: dict[str, FieldOfView] = {}  # by sensor
+        self._two_wheelers: dict[str, TwoWheelerHistory] = {}  # by sensor
         self._log_times_s: dict[str, float] = {}  # by message format
         self._fitted_sensors: dict[str, NoView] = {}  # their output before their first image
         self.service_state = ServiceState()
@@ -251,7 +258,11 @@ class DetectionEncoder:
         for name, label in zip(names, labels, strict=True):
             if label.role is Role.UNKNOWN:
                 self._log_warning(UNKNOWN_LABEL_WARNING, f"sensor {sensor!r:.60}", name)
-        return SensorImage(sensor, capture_ns, *select_road_users(boxes, labels))
+        history = self._two_wheelers.get(sensor) or TwoWheelerHistory()
+        if sensor in self._inputs:  # which limits the number of sensors
+            self._two_wheelers[sensor] = history
+        users = select_road_users(boxes, labels, capture_ns, history)
+        return SensorImage(sensor, capture_ns, *users)
 
     def _store_image(
         self,

@@ -1,8 +1,9 @@
 """The images of a pole's sensors, and what they offer to the upload of one frame."""
 
+import itertools
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +22,9 @@ from polefuse.wire.view_code import (
     ViewState,
     encode_new_image,
 )
+
+# Two sensors' tokens of one road user are at most about this far apart.
+_MAX_PAIR_DISTANCE_M: Final = 2.0
 
 
 @dataclass(slots=True)
@@ -106,6 +110,28 @@ def _withhold_sent_tokens(view: TrackedView, sensor: int, image: Image) -> Track
     return view._replace(tokens=tokens, sources=sources)
 
 
+def _order_tokens(
+    salience: NDArray[np.float32], location_xy_m: NDArray[np.float32], sensors: NDArray[np.int64]
+) -> NDArray[np.int64]:
+    """Return the rows by salience. If not all likely ones fit, each object's first one leads."""
+    order = np.argsort(-salience, kind="stable")
+    likely = order[salience[order] >= LIKELY_SALIENCE]
+    if len(likely) <= TOKENS_PER_POLE:
+        return order
+    positions_m = location_xy_m[likely] @ [1, 1j]
+    distances_m = np.abs(positions_m[:, None] - positions_m)
+    is_second = np.zeros(len(likely), np.bool_)
+    groups = [np.flatnonzero(sensors[likely] == sensor) for sensor in np.unique(sensors[likely])]
+    for first_rows, second_rows in itertools.combinations(groups, 2):
+        # Only mutually nearest tokens pair, so a pedestrian beside a car is not taken for the car.
+        block_m = distances_m[np.ix_(first_rows, second_rows)]
+        nearest, is_near = block_m.argmin(axis=1), block_m.min(axis=1) < _MAX_PAIR_DISTANCE_M
+        is_paired = is_near & (block_m.argmin(axis=0)[nearest] == np.arange(len(first_rows)))
+        is_second[np.maximum(first_rows, second_rows[nearest])[is_paired]] = True
+    order[: len(likely)] = likely[np.argsort(is_second, kind="stable")]
+    return order
+
+
 def combine_images(
     images: Mapping[int, Image],
 ) -> tuple[EncodedFrame, NDArray[np.int64], NDArray[np.int64], int]:
@@ -119,7 +145,7 @@ def combine_images(
     parts = [[array[image.rows] for array in image.encoded[:3]] for image in images.values()]
     tokens, salience, location_xy_m = map(np.concatenate, zip(*parts, strict=True))
     sensors = np.repeat(list(images), [len(image.rows) for image in images.values()])
-    order = np.argsort(-salience, kind="stable")
+    order = _order_tokens(salience, location_xy_m, sensors)
     kept, dropped = order[:TOKENS_PER_POLE], order[TOKENS_PER_POLE:]
     dropped_mask = np.bitwise_or.reduce(1 << sensors[dropped[salience[dropped] >= LIKELY_SALIENCE]])
     padded = np.zeros((TOKENS_PER_POLE, tokens.shape[1]), tokens.dtype)

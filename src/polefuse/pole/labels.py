@@ -5,6 +5,7 @@ The labels are those of COCO, KITTI and nuScenes. Live input and recordings both
 
 import functools
 import math
+from collections import deque
 from collections.abc import Sequence
 from enum import Enum, auto
 from typing import Final, NamedTuple
@@ -13,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.codec.detection_tokens import CLASS_SIZES_M, Detections
-from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN, TRUCK
+from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN, SECOND_NS, TRUCK
 
 UNKNOWN_LABEL_WARNING: Final = (
     "%s: class %.60r is unknown. Its boxes are dropped, and from a score of 0.5 they make the "
@@ -29,6 +30,14 @@ _TWO_WHEELER_RADIUS_M: Final = 0.6
 # are across the line of sight, and along it as a share of the range.
 _MAX_RIDER_OFFSET_M: Final = 0.7
 _MAX_RIDER_RANGE_SHARE: Final = 0.08
+# The rider of a standing two-wheeler has a foot on the ground. It stands if this share of its
+# sensor's recent images, which span at least _MIN_STANDING_NS, has one near its position.
+_MIN_STANDING_SHARE: Final = 0.7
+_MIN_STANDING_NS: Final = SECOND_NS
+_HISTORY_NS: Final = 3 * SECOND_NS // 2
+_MAX_HISTORY_IMAGE_COUNT: Final = 128
+# By class, the length that a body of unknown size surely covers. A pickup is a truck to a detector.
+_MIN_LENGTHS_M: Final = np.array([3.5, 5.0, 6.0, 1.8, 0.6])
 # A vehicle box with a score this far below a pedestrian's may itself be the false one.
 _MAX_SCORE_DEFICIT: Final = 0.2
 
@@ -97,9 +106,9 @@ def _mark_role(labels: Sequence[Label], *roles: Role) -> NDArray[np.bool_]:
 
 def _mark_covered(pedestrians: Detections, vehicles: Detections) -> NDArray[np.bool_]:
     """Return whether each pedestrian's centre lies on the body of a motor vehicle or a cyclist."""
-    typical_m = CLASS_SIZES_M[:, vehicles["class_index"]]
+    assumed_m = np.array([_MIN_LENGTHS_M, CLASS_SIZES_M[1]])[:, vehicles["class_index"]]
     sizes_m = np.array([vehicles["length_m"], vehicles["width_m"]])
-    lengths_m, widths_m = np.where(np.isnan(sizes_m), typical_m, sizes_m)
+    lengths_m, widths_m = np.where(np.isnan(sizes_m), assumed_m, sizes_m)
     offsets_m = pedestrians["position_m"][:, None] - vehicles["position_m"]
     # Without a heading, only the box's inscribed circle is known to be covered.
     is_covered = np.abs(offsets_m) < np.maximum(widths_m / 2, _TWO_WHEELER_RADIUS_M)
@@ -111,11 +120,38 @@ def _mark_covered(pedestrians: Detections, vehicles: Detections) -> NDArray[np.b
     return np.asarray((is_covered & is_credible).any(axis=1))
 
 
-def _mark_riders(people: Detections, two_wheelers: Detections) -> NDArray[np.bool_]:
+class TwoWheelerHistory:
+    """The positions of the likely two-wheelers in one sensor's recent images."""
+
+    def __init__(self) -> None:
+        self._images = deque[tuple[int, NDArray[np.complex128]]](maxlen=_MAX_HISTORY_IMAGE_COUNT)
+
+    def add_image(self, capture_ns: int, positions_m: NDArray[np.complex128]) -> None:
+        """Record the newest image, and forget those beyond _HISTORY_NS."""
+        while self._images and not 0 <= capture_ns - self._images[0][0] <= _HISTORY_NS:
+            self._images.popleft()
+        self._images.append((capture_ns, positions_m))
+
+    def mark_standing(self) -> NDArray[np.bool_]:
+        """Return which two-wheelers of the newest image stand."""
+        (first_ns, _), (last_ns, positions_m) = self._images[0], self._images[-1]
+        radii_m = _MAX_RIDER_OFFSET_M + _MAX_RIDER_RANGE_SHARE / 2 * np.abs(positions_m)
+        is_near = [
+            np.abs(positions_m[:, None] - others_m).min(axis=1, initial=math.inf) < radii_m
+            for _, others_m in self._images
+        ]
+        is_standing = np.mean(is_near, axis=0) >= _MIN_STANDING_SHARE
+        return np.asarray(is_standing & (last_ns - first_ns >= _MIN_STANDING_NS))
+
+
+def _mark_riders(
+    people: Detections, two_wheelers: Detections, is_standing: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
     """Return which people ride a two-wheeler. Each has at most one rider, the nearest person."""
     positions_m = two_wheelers["position_m"]
     offsets_m = (people["position_m"][:, None] - positions_m) * np.exp(-1j * np.angle(positions_m))
-    along_m = offsets_m.real - offsets_m.real.clip(0, _MAX_RIDER_RANGE_SHARE * np.abs(positions_m))
+    max_shifts_m = _MAX_RIDER_RANGE_SHARE * np.abs(positions_m) * ~is_standing
+    along_m = offsets_m.real - offsets_m.real.clip(0, max_shifts_m)
     costs = np.where(
         np.hypot(along_m, offsets_m.imag) < _MAX_RIDER_OFFSET_M, np.abs(offsets_m), math.inf
     )
@@ -126,11 +162,13 @@ def _mark_riders(people: Detections, two_wheelers: Detections) -> NDArray[np.boo
     return is_rider
 
 
-def select_road_users(boxes: Detections, labels: Sequence[Label]) -> tuple[Detections, bool]:
+def select_road_users(
+    boxes: Detections, labels: Sequence[Label], capture_ns: int, history: TwoWheelerHistory
+) -> tuple[Detections, bool]:
     """Return the road users among one image's boxes, and whether a likely one may be missing.
 
     That is so for an unknown label, and beyond _MAX_BOX_COUNT. labels has one entry per box. A
-    person on a likely vehicle is part of that vehicle.
+    person on a likely vehicle is part of that vehicle. The image is added to its sensor's history.
     """
     boxes = boxes.copy()
     boxes["class_index"] = [label.class_index for label in labels]
@@ -146,9 +184,12 @@ def select_road_users(boxes: Detections, labels: Sequence[Label]) -> tuple[Detec
     is_likely_missing, is_likely = is_likely & is_missing, is_likely & is_kept
     is_pedestrian = is_kept & (boxes["class_index"] == PEDESTRIAN)
     is_vehicle = is_kept & is_likely & ~is_pedestrian
+    is_two_wheeler = is_likely & _mark_role(labels, Role.BICYCLE, Role.MOTORCYCLE)
+    history.add_image(capture_ns, boxes["position_m"][is_two_wheeler])
     if is_pedestrian.any() and is_vehicle.any():
         is_kept[is_pedestrian] = ~_mark_covered(boxes[is_pedestrian], boxes[is_vehicle])
-        is_two_wheeler = is_likely & _mark_role(labels, Role.BICYCLE, Role.MOTORCYCLE)
-        if (is_person := is_pedestrian & _mark_role(labels, Role.PERSON)).any():
-            is_kept[is_person] &= ~_mark_riders(boxes[is_person], boxes[is_two_wheeler])
+        is_person = is_pedestrian & _mark_role(labels, Role.PERSON)
+        if is_person.any() and is_two_wheeler.any():
+            two_wheelers = boxes[is_two_wheeler], history.mark_standing()
+            is_kept[is_person] &= ~_mark_riders(boxes[is_person], *two_wheelers)
     return boxes[is_kept], bool(is_likely_missing.any())

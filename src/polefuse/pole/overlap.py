@@ -23,6 +23,8 @@ _MIN_GATES_M: Final = (2.0, 1.0)  # for a motor vehicle, and for any other road 
 # A stated variance includes a margin for bias, and a measured scatter has none.
 _SCATTER_FACTOR: Final = 2.0
 _SPEED_VARIANCE_M2_S2: Final = 4.0
+# Fusion publishes an object from a lone sensor's tokens with this salience, even amid clutter.
+_AMPLE_SALIENCE: Final = 0.8
 
 
 @internal_kernel
@@ -59,8 +61,13 @@ def _compute_cost(first: Record, second: Record, lag_s: float, is_unshared: bool
 
 
 @internal_kernel
-def _rank_token(token: Record, source: Record) -> tuple[bool, float, float]:
-    return token.salience >= LIKELY_SALIENCE, -float(source.lag_steps), float(token.salience)
+def _rank_token(token: Record, source: Record) -> tuple[float, float, float]:
+    is_likely = token.salience >= LIKELY_SALIENCE
+    return (
+        is_likely * min(float(token.salience), _AMPLE_SALIENCE),
+        -float(source.lag_steps),
+        float(token.salience),
+    )
 
 
 @kernel
@@ -69,7 +76,7 @@ def find_duplicates(
 ) -> NDArray[np.bool_]:
     """Return, per index, whether another sensor has a better token of its candidate.
 
-    A likely token precedes a doubtful one, then a newer one, and then a more salient one.
+    Likely tokens rank by their salience up to _AMPLE_SALIENCE. Otherwise the newer one is better.
     blind_masks has, per index, a bit for each sensor whose declared field excludes the token.
     """
     count = len(tokens)

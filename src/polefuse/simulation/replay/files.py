@@ -3,6 +3,7 @@
 import functools
 import logging
 import math
+from collections import defaultdict
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -19,7 +20,14 @@ from polefuse.errors import InputError
 from polefuse.evaluation.areas import Areas, group_areas
 from polefuse.pole.detections import SensorImage
 from polefuse.pole.encoder import DEFAULT_SENSOR, MAX_SENSORS_PER_POLE
-from polefuse.pole.labels import UNKNOWN_LABEL_WARNING, Label, Role, get_label, select_road_users
+from polefuse.pole.labels import (
+    UNKNOWN_LABEL_WARNING,
+    Label,
+    Role,
+    TwoWheelerHistory,
+    get_label,
+    select_road_users,
+)
 from polefuse.simulation.scenario import MAX_DURATION_S, SiteSettings
 from polefuse.simulation.world.objects import RecordArray
 from polefuse.simulation.world.trajectories import (
@@ -165,8 +173,10 @@ def _read_images(directory: Path, pole_ids: NDArray[np.int64]) -> dict[int, list
     order = np.lexsort((detections["position_m"], -detections["score"], indices))
     groups = np.split(order, np.searchsorted(indices[order], np.arange(1, len(keys))))
     images: dict[int, list[SensorImage]] = {pole: [] for pole in pole_ids.tolist()}
+    histories = defaultdict[tuple[int, int], TwoWheelerHistory](TwoWheelerHistory)
     for (pole, time_ns, sensor), rows in zip(keys.tolist(), groups, strict=True):
-        users = select_road_users(detections[rows], [labels[row] for row in rows.tolist()])
+        image_labels = [labels[row] for row in rows.tolist()]
+        users = select_road_users(detections[rows], image_labels, time_ns, histories[pole, sensor])
         images[pole].append(SensorImage(names[sensor], time_ns, *users))
     for pole, own_images in images.items():
         if (count := len({image.sensor for image in own_images})) > MAX_SENSORS_PER_POLE:
