@@ -71,7 +71,7 @@ The danger is a false offset. The hardest scene has exact surveys, and two dense
 With the first version, `benchmarks/fusion_accuracy.py` on seeds 41 to 43 lost at most 0.1 points of accuracy in any world. The work is one search per unmatched foreign token in every seventh frame.
 
 **Found on the way.** With those lanes 3.5 or 7 m apart, 8 to 41% of the cars are missed, before and after. My guess was that the mean offset made the pole suspect, but also requiring a small scatter of the offsets changed no figure.
-So the ordinary association probably joins them, since a token from 170 m is metres uncertain. That is open, as `only_the_neighbour_sees`.
+So the ordinary association probably joins them, since a token from 170 m is metres uncertain. [Both were causes](bug-neighbours-lane-joined.md).
 
 ## What remains
 

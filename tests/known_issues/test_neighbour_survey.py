@@ -21,7 +21,8 @@ def test_error_of_a_near_neighbours_survey_causes_no_false_car():
         assert counts["false"] < 0.01 * counts["road_users"]
 
 
-@mark_known_issue("a distant pole's token is joined with a car in another lane")
-def test_car_in_a_lane_that_only_the_neighbour_sees_is_published():
-    counts = count_split_lane_errors(1, gap_m=7)
-    assert counts["missed"] < 0.01 * counts["road_users"]
+@mark_known_issue("one pair of cars with a constant offset looks like an error of the survey")
+def test_sparse_cars_in_a_lane_that_only_the_neighbour_sees_are_published():
+    for seed in range(4):
+        counts = count_split_lane_errors(seed, gap_m=3.5, spacing_m=48)
+        assert counts["missed"] < 0.01 * counts["road_users"]

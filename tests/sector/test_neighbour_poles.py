@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.pole.detectors import RoadUser
 from tests.support.sector.neighbour_poles import (
     build_street,
     count_split_lane_errors,
@@ -43,6 +44,23 @@ def test_large_error_of_the_neighbours_survey_is_learned_from_passing_cars(optio
     assert not counts["alarms"]
 
 
-def test_parallel_lane_that_only_the_neighbour_sees_is_no_survey_error():
-    counts = count_split_lane_errors(1, gap_m=10)
+@pytest.mark.parametrize("gap_m", [3.5, 7, 10])
+def test_parallel_lane_that_only_the_neighbour_sees_is_no_survey_error(gap_m):
+    counts = count_split_lane_errors(1, gap_m)
     assert counts["missed"] + counts["false"] < 0.01 * counts["road_users"]
+
+
+@pytest.mark.parametrize(("class_name", "gap_m"), [("pedestrian", 4), ("car", 6.5)])
+def test_standing_road_users_of_two_close_intersections_are_no_survey_error(class_name, gap_m):
+    own, other = (RoadUser(class_name, x_m + 8j) for x_m in (33, 33 + gap_m))
+    cluster = start_neighbours(
+        lambda _: [own, other], 64, is_visible=own.__eq__, is_masked=own.__eq__
+    )
+    counts = cluster.count_errors(lambda _: [own, other], 40)
+    assert counts["road_users"] == 40 and not counts["missed"]
+
+
+def test_lasting_range_errors_of_a_distant_neighbour_cause_no_false_car():
+    scene = build_street(300)
+    counts = start_neighbours(scene, range_error_m=4).count_errors(scene, 150)
+    assert counts["missed"] + counts["false"] < 0.03 * counts["road_users"]

@@ -161,10 +161,13 @@ def _match_tokens(workspace: Workspace, rows: NDArray[np.int32], first_id: int) 
     """
     table, tokens, count = workspace.table, workspace.tokens, 0
     pairs = workspace.candidates[: _score_pairs(workspace, rows, _list_pairs(workspace, rows))]
-    has_foreign_token = False
+    has_foreign_token, reads_detections = False, table.parameters[0].reads_detections > 0
     for pair in pairs:
         token = tokens[pair.token_row]
         has_foreign_token |= (token.is_suspect != 0) | (token.survey_variance_m2 > 0)
+        if reads_detections:
+            own_row = workspace.poles[token.pole_row].intersection_row
+            has_foreign_token |= table.slots[pair.slot_index].intersection_row != own_row
         sensor = (token.pole_row & MAX_GROUP_POLES - 1) * SENSORS_PER_POLE + token.sensor_index
         pair.slot_key = sensor * len(pairs) + workspace.nearby_pairs.slot_numbers[pair.slot_index]
     if first_id != _ANY_ID:

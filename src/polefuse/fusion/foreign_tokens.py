@@ -3,10 +3,11 @@
 Calibration compares the poles of one intersection, so it cannot find an error that they share. A
 token is foreign if it lies around another intersection than its pole's. It is first offered, with
 the variance of such an error, to the slots that the other intersection's poles report. The
-offsets of these matches show whether the two surveys agree. If they do not, the pole's tokens on
-that bearing are suspect, and keep their match and the variance. Any other token is then associated
-as usual, so a neighbour still supplies what the own poles do not see. An offset beyond the reach of
-that offer is found by survey_offsets.py, and subtracted first.
+offsets of these matches show whether the two surveys agree (foreign_offsets.py). If they do not,
+the pole's tokens on that bearing are suspect, and keep their match and the variance. Any other
+token is then associated as usual, but a detection only within its lane, so a neighbour still
+supplies what the own poles do not see. An offset beyond the reach of that offer is found by
+survey_offsets.py, and subtracted first.
 journal/foreign-tokens.md has the measurements.
 """
 
@@ -17,9 +18,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.fusion.first_steps import MAX_INTERVAL_FRAMES
+from polefuse.fusion.foreign_offsets import (
+    has_range_errors,
+    has_survey_offset,
+    is_in_other_lane,
+    may_be_range_error,
+    measure_offset,
+    record_match,
+    record_offer,
+)
 from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.grid import find_neighbours
-from polefuse.fusion.innovations import predict_position
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.links import find_link, get_link
 from polefuse.fusion.poles import (
@@ -43,9 +52,8 @@ from polefuse.jit import internal_kernel
 # Standard deviations of the difference between two intersections' surveys.
 _SURVEY_SIGMA_M: Final = 3.0
 _SURVEY_SIGMA_RAD: Final = 0.02
-_MAX_MEAN_OFFSET_M: Final = 1.5
+_CORE_RADIUS_M: Final = 35.0  # around a centre, where its own poles see most vehicles
 _INITIAL_SAMPLE_COUNT: Final = 20.0  # Until then, every frame is sampled.
-_SAMPLE_RETENTION: Final = 0.995  # per sample
 # Of tokens that are not suspect. It is prime, so that it meets the images of a slow detector.
 _SAMPLE_PERIOD_FRAMES: Final = 7
 _OWN_SLOT_DISTANCE_M: Final = 2.0  # from a token to the slot that its earlier ones have started
@@ -88,9 +96,12 @@ def is_pair_allowed(workspace: Workspace, slot_index: int, token: Record) -> boo
     """
     if token.survey_variance_m2 > 0:
         return _has_priority(workspace, slot_index, token)
-    table = workspace.table
-    link_index = find_link(table.slots[slot_index], token.pole_row)
-    if not token.is_suspect or link_index == NO_LINK:
+    table, slot = workspace.table, workspace.table.slots[slot_index]
+    if not token.is_suspect:
+        is_beside = table.parameters[0].reads_detections > 0 and is_in_other_lane(slot, token)
+        return not (is_beside and _has_priority(workspace, slot_index, token))
+    link_index = find_link(slot, token.pole_row)
+    if link_index == NO_LINK:
         return True
     link = get_link(table.links, slot_index, link_index)
     return not (
@@ -116,11 +127,10 @@ def prepare_first_offer(workspace: Workspace, token: Record) -> bool:
         return False
     index = _find_offset_bin(token)
     sums, offset_m = pole.offset_sums[index], get_applied_offset(pole, index)
-    # The mean offset has a standard error of about 1 / sqrt(weight).
-    limit = _MAX_MEAN_OFFSET_M * sums[1] + math.sqrt(sums[1])
-    is_suspect = (sums[2] ** 2 + sums[3] ** 2 > limit**2) | (offset_m != 0)
+    is_suspect = has_survey_offset(pole, index) | (offset_m != 0)
     is_sampled = workspace.table.counters[0].frame % _SAMPLE_PERIOD_FRAMES == 0
     is_offered = is_suspect | is_sampled | (sums[0] < _INITIAL_SAMPLE_COUNT)
+    is_offered |= has_range_errors(pole, index)
     if not (is_offered and _is_foreign_token(centres_xy_m, row, own_m2, token)):
         return False
     token.is_suspect = is_suspect
@@ -133,31 +143,13 @@ def prepare_first_offer(workspace: Workspace, token: Record) -> bool:
 
 
 @internal_kernel
-def _measure_offset(slot: Record, token: Record) -> complex:
-    x_m, y_m = predict_position(slot, token)
-    return complex(token.x_m - x_m, token.y_m - y_m)
-
-
-@internal_kernel
-def _record_offset(workspace: Workspace, token: Record) -> None:
-    offset_m = _measure_offset(workspace.table.slots[token.slot_index], token)
-    sums = workspace.poles[token.pole_row].offset_sums[_find_offset_bin(token)]
-    weight = 1 / (1 + token.sensor_xx_m2 + token.sensor_yy_m2)
-    for index in range(len(sums)):
-        sums[index] *= _SAMPLE_RETENTION
-    sums[0], sums[1] = sums[0] + 1, sums[1] + weight
-    sums[2] += weight * offset_m.real
-    sums[3] += weight * offset_m.imag
-
-
-@internal_kernel
 def _search_large_offset(workspace: Workspace, token: Record, applied_m: complex) -> None:
-    """Sample the offset of the unmatched token's slot from one with priority that it repeats."""
+    """Sample the offset of the token's own slot from one with priority that it repeats."""
     slots, pole = workspace.table.slots, workspace.poles[token.pole_row]
     count = find_neighbours(workspace.grid, token.x_m, token.y_m, MAX_OFFSET_M, 0.5)
     own_index, distance_m = NO_SLOT, _OWN_SLOT_DISTANCE_M
     for index in workspace.grid.neighbours[:count]:
-        own_m = measure_length(_measure_offset(slots[index], token))
+        own_m = measure_length(measure_offset(slots[index], token))
         if own_m < distance_m:
             own_index, distance_m = np.int64(index).item(), own_m
     if own_index == NO_SLOT or _has_priority(workspace, own_index, token):
@@ -167,7 +159,7 @@ def _search_large_offset(workspace: Workspace, token: Record, applied_m: complex
     for index in workspace.grid.neighbours[: count * is_moving(own)]:
         slot = slots[index]
         if is_in_lockstep(slot, own) and _has_priority(workspace, index, token):
-            offset_m = _measure_offset(slot, token) - _measure_offset(own, token) + applied_m
+            offset_m = measure_offset(slot, token) - measure_offset(own, token) + applied_m
             is_expected = is_expected_offset(pole, bin_index, token, offset_m)
             rank_m = 0.0 if is_expected else measure_length(offset_m)
             if rank_m < distance_m:
@@ -184,18 +176,26 @@ def _sample_large_offset(workspace: Workspace, token: Record) -> None:
         _search_large_offset(workspace, token, applied_m)
     elif pole.offset_evidence[index] > 0 and is_moving(workspace.table.slots[token.slot_index]):
         slot = workspace.table.slots[token.slot_index]
-        offset_m = _measure_offset(slot, token)
-        # Until a large offset is applied, the wide gate also admits tokens of other vehicles.
+        offset_m = measure_offset(slot, token)
         if applied_m or measure_length(offset_m) < _OWN_SLOT_DISTANCE_M:
             record_sample(pole, index, token, offset_m + applied_m, slot.object_id)
+        else:  # Until a large offset is applied, the wide gate also admits other vehicles.
+            _search_large_offset(workspace, token, applied_m)
 
 
 @internal_kernel
 def conclude_first_offer(workspace: Workspace, token: Record) -> bool:
     """Learn from the token's match, which only a suspect one keeps. Return whether to link it."""
-    if token.slot_index != NO_SLOT and not token.is_repeat:
-        _record_offset(workspace, token)
-    if workspace.table.counters[0].frame % _SAMPLE_PERIOD_FRAMES == 0 and not token.is_repeat:
+    table, pole, index = workspace.table, workspace.poles[token.pole_row], _find_offset_bin(token)
+    row, centres_xy_m = pole.intersection_row, workspace.grid.centres_xy_m
+    if _is_foreign_token(centres_xy_m, row, _CORE_RADIUS_M**2, token):
+        record_offer(pole, index, token.slot_index != NO_SLOT and not token.is_repeat)
+    if token.slot_index != NO_SLOT:
+        slot = table.slots[token.slot_index]
+        if not token.is_repeat:
+            record_match(pole, index, slot, token, table.parameters[0].reads_detections > 0)
+        token.is_suspect |= has_range_errors(pole, index) and may_be_range_error(slot, token)
+    if table.counters[0].frame % _SAMPLE_PERIOD_FRAMES == 0 and not token.is_repeat:
         _sample_large_offset(workspace, token)
     if token.slot_index == NO_SLOT or not token.is_suspect:
         token.xx_m2, token.yy_m2 = token.sensor_xx_m2, token.sensor_yy_m2

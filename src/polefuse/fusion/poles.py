@@ -17,6 +17,7 @@ BEARING_BIN_COUNT: Final = 32
 PRIORITY_RADIUS_M: Final = 60.0
 OFFSET_BIN_COUNT: Final = 8
 OFFSET_VOTER_COUNT: Final = 4
+_VOTE_NAMES: Final = ("inconsistency_votes", "match_votes", "range_error_votes")
 
 POLE_DTYPE: Final = np.dtype(
     [
@@ -50,6 +51,7 @@ POLE_DTYPE: Final = np.dtype(
         # By bearing, decaying sums over its foreign tokens: the count, the weight, and the weighted
         # x_m and y_m of the offset from their slots.
         ("offset_sums", np.float32, (OFFSET_BIN_COUNT, 4)),
+        *((name, np.float32, OFFSET_BIN_COUNT) for name in _VOTE_NAMES),  # see foreign_offsets.py
         ("offset_evidence", np.float32, OFFSET_BIN_COUNT),  # see survey_offsets.py
         ("visibilities", np.float32, BEARING_BIN_COUNT),  # P(a bearing is in the camera's field)
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set

@@ -27,9 +27,10 @@ def build_street(seed):
     return list_cars
 
 
-def count_split_lane_errors(seed, gap_m):
+def count_split_lane_errors(seed, gap_m, spacing_m=14):
     """Each intersection sees one of two lanes, whose cars have one speed. Surveys are exact."""
-    starts_m = np.cumsum(8 + np.random.default_rng(seed).exponential(6, (2, 200)), axis=1) - 1500
+    spacings_m = 8 + np.random.default_rng(seed).exponential(spacing_m - 8, (2, 200))
+    starts_m = np.cumsum(spacings_m, axis=1) - 1500
 
     def list_cars(time_s):
         positions_m = (starts_m + 10 * time_s - 1j * np.array([[2], [2 + gap_m]])).ravel()
@@ -52,11 +53,13 @@ def start_neighbours(
     is_visible=None,
     is_masked=None,
     noise_m=0.2,
+    range_error_m=0.0,
     **options,
 ):
     """The first intersection's poles see those cars within 55 m that is_visible accepts.
 
-    Those of the second do not see the cars that is_masked accepts.
+    Those of the second do not see the cars that is_masked accepts. range_error_m is the amplitude
+    of an error along the street that depends on the position.
     """
     site = {"intersections": 2, "block_length_m": spacing_m}
     world = SectorWorld(parse_scenario({"site": site}), 0)
@@ -68,8 +71,13 @@ def start_neighbours(
 
     def build_distorted_scene(pole_m):
         turn = cmath.rect(1, math.radians(turn_deg))
+
+        def distort_position(position_m):
+            error_m = range_error_m * math.sin((position_m + pole_m).real / 14)
+            return pole_m + (position_m - pole_m) * turn + shift_m + error_m
+
         return lambda time_s: [
-            car._replace(position_m=pole_m + (car.position_m - pole_m) * turn + shift_m)
+            car._replace(position_m=distort_position(car.position_m))
             for car in scene(time_s)
             if abs(car.position_m - pole_m) < 225 and not (is_masked and is_masked(car))
         ]
