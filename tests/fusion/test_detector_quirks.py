@@ -11,11 +11,10 @@ from polefuse.fusion.vehicle_boxes.reference_points import CENTRE, NEAR_CORNER, 
 from tests.support.fusion.ambiguous_detections import create_path
 from tests.support.fusion.detection_site import Case
 from tests.support.fusion.detection_sweep import DisagreeingSite, check_site, measure_bus_size
-from tests.support.fusion.near_sides import DisplacedSite, create_near_side_site
+from tests.support.fusion.near_sides import LIMITS, DisplacedSite, create_near_side_site
 from tests.support.fusion.signal_traffic import RoadUser
 
 CASE = Case(duration_s=8, pole_count=1)
-LIMITS = {"missed": 0.02, "false": 0.02, "misplaced": 0.02}
 
 
 def create_user(class_index, speed_m_s=8):

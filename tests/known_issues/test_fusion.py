@@ -1,7 +1,6 @@
 """Wrong objects and alarms, and accuracy below the promised one."""
 
 import numpy as np
-import pytest
 
 from polefuse.constants import CAR, PEDESTRIAN
 from polefuse.fusion.vehicle_boxes.reference_points import NEAR_CORNER
@@ -17,9 +16,9 @@ from tests.support.fusion.detection_sweep import (
     DisagreeingSite,
     check_site,
 )
-from tests.support.fusion.near_sides import create_near_side_site
+from tests.support.fusion.near_sides import LIMITS, create_near_side_site, create_turning_bus_site
 from tests.support.fusion.signal_traffic import RoadUser
-from tests.support.known_issues import mark_known_issue
+from tests.support.known_issues import check_precondition, mark_known_issue
 from tests.support.simulation.virtual_run import compute_report
 
 
@@ -69,12 +68,20 @@ def test_site_with_misses_and_clutter_lists_no_car_that_has_left():
     check_site(DetectionSite(draw_case(71002, miss_probability=0.2, clutter_probability=0.3)))
 
 
-@mark_known_issue("a wrong reference point or axis moves a vehicle's centre by metres")
-@pytest.mark.parametrize(("seed", "duration_s"), [(6, 20), (4812, 30), (4815, 30)])
-def test_cameras_that_report_the_near_corner_of_long_vehicles_place_them_right(seed, duration_s):
-    site = create_near_side_site(Case(seed, duration_s), NEAR_CORNER)
+@mark_known_issue("until one passes the poles, they look like vehicles in adjacent lanes")
+def test_near_corners_of_the_first_trucks_and_buses_are_corrected():
+    site = create_near_side_site(Case(4831), NEAR_CORNER)
     site.run_frames(80)
-    check_site(site, limits={"missed": 0.02, "false": 0.02, "misplaced": 0.02})
+    check_site(site, limits=LIMITS)
+
+
+@mark_known_issue("the axis lags in a sharp turn, which moves the centre by metres")
+def test_near_corners_of_a_turning_bus_are_corrected():
+    site = create_turning_bus_site(NEAR_CORNER)
+    site.run_until(site.convert_time(12))
+    check_precondition(site.get_evidence()["reference_point"] == NEAR_CORNER, "the point is known")
+    counts = site.count_errors(26)
+    assert counts["missed"] + counts["false"] + counts["misplaced"] <= 0.02 * counts["road_user"]
 
 
 @mark_known_issue("about one of 25 such pedestrians is briefly listed twice")

@@ -233,13 +233,9 @@ class SectorFusion:
         if self._sensors:
             self._sensors.record_headings(pole_rows, measurements)
         if self.box_corrector:
-            slots, frames = (
-                self.table.slots[: self._counters["slot_limit"]],
-                (self.newest_frame, frame),
-            )
-            ages_s = view_ages_s[pole_rows] + token_lags_s
+            frames, ages_s = (self.newest_frame, frame), view_ages_s[pole_rows] + token_lags_s
             measurements = self.box_corrector.correct_batch(
-                slots, frames, pole_rows, measurements, ages_s
+                self._reference, frames, pole_rows, measurements, ages_s
             )
         reference, batch = self._reference, (pole_rows, token_indices, measurements)
         self.object_ids.start_frame(frame)

@@ -9,6 +9,7 @@ import numpy as np
 
 from polefuse.codec.detection_tokens import CLASS_SIZES_M
 from polefuse.constants import BUS, CAR, CLASS_COUNT, PEDESTRIAN
+from polefuse.fusion.displacement import displace_slot
 from polefuse.fusion.existence.bodies import Body, compare_bodies
 from polefuse.fusion.existence.classes import get_label
 from polefuse.fusion.existence.sensors import get_bias_variance, record_bias
@@ -20,8 +21,6 @@ from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_slot
 from polefuse.fusion.pair_features import get_speed
 from polefuse.fusion.slots import (
-    GAUSSIAN_WIDTH,
-    MODE_COUNT,
     NO_CLASS,
     SENSORS_PER_POLE,
     Record,
@@ -31,7 +30,6 @@ from polefuse.fusion.slots import (
 )
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
-from polefuse.simd.blocks import clear_record
 
 _MIN_RESIDUAL_COUNT: Final = 3
 _MIN_SUPPORT: Final = 3.0
@@ -102,16 +100,9 @@ def _shift_slot(workspace: Workspace, state: ModelState, index: int) -> None:
         total_m += view.residual_count * view.mean_residual_m
         count += view.residual_count
         view.residual_count = 0
-    for axis, shift_m in enumerate((total_m.real / count, total_m.imag / count)):
-        slot.state[X + axis] += shift_m
-        slot.birth_xy_m[axis] += shift_m
-        slot.trailing_xy_m[axis] += shift_m
+    displace_slot(table, index, total_m / count)
+    for axis in range(2):
         slot.size_precisions[axis] = slot.weighted_log_sizes[axis] = 0.0
-        for mode in range(MODE_COUNT):
-            table.modes[index, mode * GAUSSIAN_WIDTH + X + axis] += shift_m
-    # The links hold each sensor's errors for the old position.
-    slot.link_count, slot.is_deferred = 0, False
-    clear_record(table.sums[index])
     for class_index in range(CLASS_COUNT):
         state.beliefs[index].label_counts[class_index] = 0
     state.beliefs[index].distinct_evidence = state.parameters[0].max_distinct_evidence

@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from polefuse.codec.detection_tokens import CLASS_SIZES_M
 from polefuse.codec.measurements import XX, XY, YY, Measurements
 from polefuse.constants import CAMERA, CLASS_COUNT, CYCLIST
-from polefuse.fusion.geometry import measure_length
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import VX, VY, Record, RecordArray, X, Y
 from polefuse.jit import internal_kernel, kernel
@@ -25,10 +24,7 @@ from polefuse.simd.vectors import (
 )
 
 _MIN_EXISTENCE: Final = 0.2
-_MIN_COURSE_SPEED_M_S: Final = 2.0
 _ROUNDING_MARGIN_M: Final = 0.05  # of float32 positions
-_MIN_TRAIL_M: Final = 2.5
-_MIN_TRAVEL_M: Final = 10.0  # until then, the trail shows the errors of the first boxes
 
 # A covariance is mean_m2 * I + [[re, im], [im, -re]] of anisotropy_m2. Rotating it by the unit
 # vector r multiplies anisotropy_m2 by r * r.
@@ -36,7 +32,7 @@ BOX_DTYPE: Final = np.dtype(
     [
         *((name, np.int64) for name in ("batch_row", "pole_row", "slot_index")),
         ("is_flat", np.bool_),  # from a camera and without a size, so probably a 2-D box
-        ("is_cyclist", np.bool_),
+        ("class_index", np.int8),
         ("age_s", np.float64),  # as reported, without the pole's estimated latency
         ("position_m", np.complex128),
         ("pole_m", np.complex128),
@@ -75,8 +71,7 @@ def _read_box(box: Record, measurements: Measurements, row: int, pole: Record) -
     has_size = measurements.size_variance_m2[row, 0] < math.inf
     box.length_m = measurements.size_m[row, 0] if has_size else 0.0
     box.is_flat = measurements.modalities[row, CAMERA] and not has_size
-    class_index = _find_class(measurements, row)
-    box.is_cyclist = class_index == CYCLIST
+    class_index = box.class_index = _find_class(measurements, row)
     box.typical_size_m = complex(CLASS_SIZES_M[0, class_index], CLASS_SIZES_M[1, class_index])
 
 
@@ -181,21 +176,6 @@ def predict_centre(slot: Record, elapsed_s: float) -> complex:
 
 
 @internal_kernel
-def find_axis(slot: Record) -> complex:
-    """Return the unit vector along the slot's body, or 0 if it is unknown.
-
-    The axis moves the next boxes, and they move the velocity. So a heading that follows that
-    velocity would amplify its own error, which the trailing point does not.
-    """
-    trail_m = predict_centre(slot, 0.0) - complex(slot.trailing_xy_m[0], slot.trailing_xy_m[1])
-    has_trail = slot.travel_m > _MIN_TRAVEL_M and not slot.has_heading
-    if has_trail and measure_length(trail_m) > _MIN_TRAIL_M:
-        return trail_m * (1 / measure_length(trail_m))
-    if slot.has_axis:
-        return complex(slot.cosine, slot.sine)
-    velocity_m_s = get_velocity(slot)
-    return (
-        velocity_m_s / measure_length(velocity_m_s)
-        if measure_length(velocity_m_s) > _MIN_COURSE_SPEED_M_S
-        else 0j
-    )
+def get_size(slot: Record) -> complex:
+    """Return the slot's length + i width in metres."""
+    return complex(slot.estimate.length_m, slot.estimate.width_m)

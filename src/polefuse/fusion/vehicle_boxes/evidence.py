@@ -1,8 +1,9 @@
-"""Learns an intersection's reference point, and each pole's delay jitter, from moving cars.
+"""Learns an intersection's reference point, and each pole's delay jitter, from moving vehicles.
 
 Both come from the difference between two poles' boxes of one car. Each pole's nearest box counts,
 whichever slot fusion gave it to, because these errors split a car into several slots. Standing cars
-do not count: two that hide each other look like the two ends of one.
+do not count: two that hide each other look like the two ends of one. Trucks and buses show only the
+reference point.
 """
 
 import math
@@ -11,7 +12,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import CAR, FRAME_PERIOD_S, MAX_POLES_PER_INTERSECTION
+from polefuse.constants import BUS, CAR, CYCLIST, FRAME_PERIOD_S, MAX_POLES_PER_INTERSECTION
 from polefuse.fusion.geometry import measure_length, measure_square
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.fusion.vehicle_boxes.boxes import get_velocity, predict_centre
@@ -23,7 +24,9 @@ from polefuse.fusion.vehicle_boxes.reference_points import (
 from polefuse.jit import internal_kernel
 
 _MIN_SPEED_M_S: Final = 4.0
-SAMPLE_GATE_M: Final = 6.0
+_SAMPLE_GATE_M: Final = 6.0  # for a car
+_LONG_GATE_MARGIN_M: Final = 1.5  # beyond the length of a truck or a bus
+_LONG_LENGTH_SIGMA_SHARE: Final = 0.2
 _MAX_INTERVAL_FRAMES: Final = 5  # between the two boxes of a pair
 _ERROR_FLOOR_M2: Final = 0.1  # per axis and pair: errors of the poses and of the typical size
 _SPEED_VARIANCE_M2_S2: Final = 1.0
@@ -37,6 +40,7 @@ _MEMORY_SAMPLES: Final = 300.0
 # The lead in log-likelihood that changes the reference point: a constant, and a part per sample.
 _MIN_LEAD: Final = 8.0
 _MIN_LEAD_PER_SAMPLE: Final = 0.15
+_MIN_NEAR_SIDE_LEAD: Final = 2.0  # of one point on the near side over the other
 # Poles that differ by this much across the road may watch adjacent lanes. They must then also
 # differ along it, by this share of what the reference point predicts.
 _MAX_SIDE_DIFFERENCE_M: Final = 2.4
@@ -86,12 +90,22 @@ def _get_pair(first: int, second: int) -> int:
 
 
 @internal_kernel
+def get_sample_gate(slot: Record) -> float:
+    """Return the distance in metres within which the boxes near slot are evidence, or 0."""
+    is_moving = measure_square(get_velocity(slot)) >= _MIN_SPEED_M_S**2
+    if not is_moving or slot.estimate.class_index > BUS:
+        return 0.0
+    is_car = slot.estimate.class_index == CAR
+    return _SAMPLE_GATE_M if is_car else float(slot.estimate.length_m + _LONG_GATE_MARGIN_M)
+
+
+@internal_kernel
 def _record_sample(
     sample: Record, slot: Record, box: Record, pole: Record, frame: int, elapsed_s: float
 ) -> None:
     centre_m = predict_centre(slot, elapsed_s - box.age_s - pole.latency_s)
     distance_m, velocity_m_s = measure_length(box.position_m - centre_m), get_velocity(slot)
-    if distance_m < (sample.distance_m if sample.frame == frame else SAMPLE_GATE_M):
+    if distance_m < (sample.distance_m if sample.frame == frame else get_sample_gate(slot)):
         sample.object_id, sample.frame, sample.distance_m = slot.object_id, frame, distance_m
         sample.age_s, sample.latency_s = box.age_s, pole.latency_s
         sample.mean_m2, sample.anisotropy_m2 = box.mean_m2, box.anisotropy_m2
@@ -138,8 +152,9 @@ def _add_delay(
 
 @internal_kernel
 def _compare_samples(
-    evidence: Record, samples: RecordArray, members: tuple[int, int], velocity_m_s: complex
+    evidence: Record, samples: RecordArray, members: tuple[int, int], slot: Record
 ) -> None:
+    velocity_m_s, is_car = get_velocity(slot), slot.estimate.class_index == CAR
     first, second, speed_m_s = (
         samples[members[0]],
         samples[members[1]],
@@ -162,12 +177,17 @@ def _compare_samples(
     evidence.delayed_log_likelihood = retention * evidence.delayed_log_likelihood + weight * value
     for point in range(REFERENCE_POINT_COUNT):
         error_m = first.centres_m[point] - second.centres_m[point] - interval_s * velocity_m_s
-        if point == evidence.reference_point:
+        if point == evidence.reference_point and is_car:
             _add_delay(evidence, _get_pair(*members), error_m * inverse_axis, speed_m_s, weight)
         predicted_m = (measured_m - error_m) * inverse_axis
+        # A truck or a bus is nearly as wide as a lane, and its length is less certain.
+        predicted_m = complex(predicted_m.real, is_car * predicted_m.imag)
         _add_difference(evidence, point, (measured_m + lag_m) * inverse_axis, predicted_m, weight)
-        error_m += lag_m
-        value = _compute_log_likelihood(error_m, mean_m2, anisotropy_m2)
+        sigma_m = (not is_car) * _LONG_LENGTH_SIGMA_SHARE * predicted_m.real
+        length_m2 = (sigma_m * inverse_axis.conjugate()) ** 2 / 2
+        value = _compute_log_likelihood(
+            error_m + lag_m, mean_m2 + sigma_m**2 / 2, anisotropy_m2 + length_m2
+        )
         evidence.log_likelihoods[point] = (
             retention * evidence.log_likelihoods[point] + weight * value
         )
@@ -176,13 +196,6 @@ def _compare_samples(
 @internal_kernel
 def _is_recent(sample: Record, slot: Record, frame: int) -> bool:
     return bool(sample.object_id == slot.object_id and frame - sample.frame <= _MAX_INTERVAL_FRAMES)
-
-
-@internal_kernel
-def is_moving_car(slot: Record) -> bool:
-    """Return whether the boxes near slot are evidence."""
-    is_moving = measure_square(get_velocity(slot)) >= _MIN_SPEED_M_S**2
-    return bool(is_moving & (slot.estimate.class_index == CAR))
 
 
 @internal_kernel
@@ -198,25 +211,28 @@ def add_slot_evidence(
     """Compare the poles' boxes near one slot, whose state is elapsed_s older than frame.
 
     samples is the slot's, by member. near has all boxes, and the indices of those within
-    SAMPLE_GATE_M. poles has the pole records, and each pole's member.
+    get_sample_gate. poles has the pole records, and each pole's member.
     """
     (records, members), (boxes, indices) = poles, near
     for index in indices:
         box = boxes[index]
-        if records[box.pole_row].weight > 0 and not box.is_cyclist:
+        is_comparable = (
+            slot.estimate.class_index == CAR or slot.estimate.class_index == box.class_index
+        )
+        if records[box.pole_row].weight > 0 and box.class_index != CYCLIST and is_comparable:
             sample = samples[members[box.pole_row]]
             _record_sample(sample, slot, box, records[box.pole_row], frame, elapsed_s)
     for second in range(MAX_POLES_PER_INTERSECTION):
         for first in range(second if _is_recent(samples[second], slot, frame) else 0):
             is_new = max(samples[first].frame, samples[second].frame) == frame
             if is_new and _is_recent(samples[first], slot, frame):
-                _compare_samples(evidence, samples, (first, second), get_velocity(slot))
+                _compare_samples(evidence, samples, (first, second), slot)
 
 
 @internal_kernel
 def _may_be_adjacent_lanes(evidence: Record, point: int) -> bool:
     products_m2 = evidence.products_m2[point]
-    is_lane_apart = products_m2.imag > _MAX_SIDE_DIFFERENCE_M * evidence.across_m[point]
+    is_lane_apart = products_m2.imag >= _MAX_SIDE_DIFFERENCE_M * evidence.across_m[point]
     slope = products_m2.real / (evidence.along_m2[point] + _PRIOR_ALONG_M2)
     return bool(is_lane_apart and slope < _MIN_ALONG_SLOPE)
 
@@ -231,7 +247,8 @@ def _choose_reference_point(evidence: Record) -> int:
     # Poles that see different cars agree by chance under some offset, but not consistently.
     floor = max(evidence.delayed_log_likelihood, 0.0)
     lead = values[best] - max(values[current], floor)
-    if lead > _MIN_LEAD + _MIN_LEAD_PER_SAMPLE * evidence.sample_count * (current == CENTRE):
+    min_lead = _MIN_LEAD + _MIN_LEAD_PER_SAMPLE * evidence.sample_count * (current == CENTRE)
+    if lead > (min_lead if current == CENTRE or best == CENTRE else _MIN_NEAR_SIDE_LEAD):
         return best
     return current if values[current] > max(values[CENTRE], floor) else CENTRE
 
