@@ -19,3 +19,7 @@ Each variant takes its tokens from the moving cars, so more results really lack 
 instead of 148. All were dropped. Removing the flag is worse too: there it covers 55 of the 56 results that lack a car.
 
 **Test.** `dozen_tokens` is expected to fail.
+
+**Misplaced cars without the flag.** A result is now incomplete if a pole still reports a published object whose token is overdue, and whose position has a variance over 2 m².
+In the tests' ten runs, that lowered the unflagged results with a car over 2 m off from 57 to 36 of 2,400, and added 30 needless flags to 1,169.
+The other 36 have a small stated variance: a queue starts between two tokens, or a new slot joins two cars. A limit on the token's age would flag every result at this budget.

@@ -54,3 +54,23 @@ So PETS did not rise from 4 to 10 through the misses. That came with [the fit's 
 Each figure is one run. Unfitted PETS moved between 26 and 36 without a pattern, from 31, and is 28 in the chosen version.
 
 The 81 external scenes with correct surveys among seeds 5000 to 5095 have an error of 2.9%, 88.5% of the collisions warned and 19 false alarms an hour, before and after.
+
+## The velocity of an echo
+
+A tester model found that a cyclist 8 m behind a car was still absent from 402 of 412 results. And the exception for cyclists caused about 85% of the remaining false alarms.
+
+A side lobe turns its source's velocity, and a second reflection adds to its tangential part. A road user who keeps pace has the source's velocity. Each image in which those predictions differ by 0.6 m/s now adds evidence for one of them.
+Enough of it ends the exception for a cyclist, or ends the suspicion. The exception then covers any distance behind a slow source.
+
+The first columns are as above, on seeds 1000 to 1014. The last has 48 scenes with a weak radar-only car that keeps pace at a random offset, in the same or the next lane.
+
+| Version | Side lobe | Second reflection | Wall | Missed of 6,296 |
+|---|---|---|---|--:|
+| Before | 1.4, 514 | 2.3, 413 | 0.5, 35 | 64 |
+| With that evidence | 0.5, 20 | 1.6, 236 | 0.5, 35 | 1 |
+| And an exception for every slow target | 0.5, 26 | 2.1, 293 | 3.9, 351 | |
+| Only within 6 m to the side (chosen) | 0.5, 20 | 2.0, 293 | 0.5, 35 | |
+
+With the evidence, no cyclist was missed in 96 scenes beside a car, and the same 25 of 48 right hooks had an alarm. The tester's cyclist is now absent from 2 of 412 results, as without the car.
+
+Two cases have the detections of both a ghost and a road user, and are expected failures: a car abreast like a mirror image (`abreast_of_another`), and the reflection of a slow car that drives along the line of sight (`slow_car_is_never`).

@@ -356,3 +356,8 @@ The schedules' checker now allows `NOT_YET` for a frame that a saturated worker 
   It now adds that wait for the two requests that a standby makes, and checks their ends as before. `test_standby_requests_within_its_first_turn_at_every_phase_of_the_clock` bounds the wait in virtual time: by 2.5 s at 20 phases, instead of 2.7 s at one.
 - `test_kill_beside_starved_survivors_skips_no_frame` moved unchanged to `sector/test_slow_survivor.py`.
 - `test_person_on_a_vehicle_is_no_pedestrian` dropped a person 5 m from the centre of a bus of unknown length, which [deleted pedestrians before a minibus](bug-agent-deletes-pedestrians.md). That case now states 12 m, and another has 2.8 m without a length.
+
+## Neighbours' lanes, near sides and occlusions
+
+- `test_car_in_a_lane_that_only_the_neighbour_sees_is_published` passes, as a case of `test_parallel_lane_that_only_the_neighbour_sees_is_no_survey_error`, which also limits false cars. Sparse traffic is a new expected failure.
+- `test_cameras_that_report_the_near_corner_of_long_vehicles_place_them_right` moved to `fusion/test_near_sides.py`, and `test_hidden_vehicles.py` to `sector/`, with the same assertions.

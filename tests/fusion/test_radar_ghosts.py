@@ -9,6 +9,11 @@ import pytest
 from polefuse.constants import CAR, CYCLIST
 from tests.support.fusion.ambiguous_detections import create_path
 from tests.support.fusion.detection_site import Case, DetectionSite
+from tests.support.fusion.radar_users import (
+    RadarUserSite,
+    count_second_reflection_errors,
+    create_car,
+)
 from tests.support.fusion.signal_traffic import STEP_S, RoadUser
 
 SQUARE_M = ((-90, -90), (90, -90), (90, 90), (-90, 90))
@@ -35,25 +40,6 @@ def test_weak_radar_ghost_in_the_declared_fields_of_four_cameras_is_not_publishe
     counts = site.count_errors(29)
     assert counts["road_user"] > 100
     assert counts["false"] <= 0.05 * counts["road_user"]
-
-
-class RadarUserSite(DetectionSite):
-    """Only the radar detects radar_users, with a score of 0.65."""
-
-    def __init__(self, users, radar_users):
-        self._radar_users = radar_users
-        case = Case(pole_count=2, sensor_names=(("camera", "radar"), ("camera",)))
-        super().__init__(case, [users])
-
-    def _detect_users(self, sensor, name, users, time_s):
-        users = [user for user in users if user not in self._radar_users]
-        weak = super()._detect_users(sensor, name, self._radar_users * (name == "radar"), time_s)
-        detections = super()._detect_users(sensor, name, users, time_s)
-        return detections + [item | {"score": 0.65} for item in weak]
-
-
-def create_car(start_m, speed_m_s, first_step):
-    return RoadUser(CAR, 1, first_step, create_path(start_m, speed_m_s)[:300])
 
 
 def test_mirror_image_behind_a_wall_along_the_road_is_not_published():
@@ -94,3 +80,18 @@ def test_weak_cyclist_who_keeps_pace_with_another_road_user_is_published(
     site.run_until(site.convert_time(22))
     counts = site.count_errors(28)
     assert counts["road_user"] > 100 and not counts["missed"]
+
+
+def test_weak_cyclist_who_follows_a_car_towards_the_radar_is_published():
+    earlier = [create_car(-60 + 11j, 10, step) for step in (0, 60, 120)]
+    cyclist = create_car(-53 + 11j, 5.5, 300)
+    site = RadarUserSite([*earlier, create_car(-45 + 11j, 5.5, 300), cyclist], [cyclist])
+    site.run_until(site.convert_time(16))
+    counts = site.count_errors(24)
+    assert counts["road_user"] > 100 and not counts["missed"]
+
+
+def test_second_reflection_of_a_slow_car_is_withheld_once_its_velocity_shows_it():
+    counts = count_second_reflection_errors(5, -2j)
+    print(counts)
+    assert counts["false"] <= 0.5 * counts["road_user"]

@@ -6,6 +6,7 @@ import pytest
 from polefuse.constants import BUS, CAR, TRUCK
 from tests.support.fusion.detection_site import Case, DetectionSite
 from tests.support.fusion.detection_sweep import DisagreeingSite
+from tests.support.fusion.near_sides import DisplacedSite
 from tests.support.fusion.signal_traffic import STEP_S, RoadUser
 
 STOP_M = -15 - 2j
@@ -36,3 +37,14 @@ def test_occasional_box_on_the_front_of_a_bus_is_no_vehicle():
         Case(pole_count=1), users, lambda _, boxes: boxes[: 1 + (random.random() < 0.1)]
     )
     assert (count_likely_objects(site) == 1).mean() > 0.98
+
+
+@pytest.mark.parametrize("distance_m", [5.6, 6.4])
+def test_car_behind_a_short_bus_stays_published_if_no_camera_sees_both(distance_m):
+    def find_point(pole, _, user, time_s):
+        return user.get_position(time_s) if (pole == 0) == (user.class_index == BUS) else None
+
+    car = create_stopping_user(CAR)
+    car = car._replace(first_step=20, positions_m=[item - distance_m for item in car.positions_m])
+    site = DisplacedSite(Case(pole_count=2), find_point, [create_stopping_user(BUS), car])
+    assert (count_likely_objects(site) == 2).mean() > 0.98

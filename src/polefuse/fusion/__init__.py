@@ -87,6 +87,7 @@ Limits
   and the result of the nearest intersection has `is_incomplete`. Tracked objects are unaffected.
 - With detections, a result has `is_incomplete` while an unconfirmed slot within 40 m has had no
   token for 0.7 s, although its pole still reports it and no pole has missed it (`unsent_objects`).
+  So it has for such a published slot, if its position has a variance over 2 m².
 - People in a dense crowd hide each other. A result with 28 objects within 5 m of one of them has
   `is_incomplete` too.
 - A latency that all poles share cannot be observed. If it is not declared, an object is published

@@ -1,4 +1,6 @@
-"""Finds detected objects that stay unconfirmed because no grant has held their next token."""
+"""Finds detected objects that are unconfirmed or lost because no grant has held their token."""
+
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +11,9 @@ from polefuse.fusion.misses import RECENT_FRAMES
 from polefuse.fusion.slots import LIKELY_LOG_ODDS, Record, count_frames
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.reference import Reference
+
+# Summed over both axes. About a fifth of such objects are over 2 m off.
+_MAX_POSITION_VARIANCE_M2: Final = 2.0
 
 
 @internal_kernel
@@ -26,6 +31,13 @@ def _is_awaiting_token(slot: Record, frame: int) -> bool:
     return bool(slot.is_active and is_relevant and is_reported and token_age >= MAX_INTERVAL_FRAMES)
 
 
+@internal_kernel
+def _is_unlocated(slot: Record, frame: int) -> bool:
+    """Return whether a pole still reports a slot whose position is unknown for lack of a token."""
+    variance_m2 = slot.estimate.along_sigma_m**2 + slot.estimate.across_sigma_m**2
+    return bool(variance_m2 > _MAX_POSITION_VARIANCE_M2 and _is_awaiting_token(slot, frame))
+
+
 @kernel
 def mark_unsent_objects(reference: Reference, is_incomplete: NDArray[np.bool_]) -> None:
     """Set is_incomplete for each intersection with such an object, unless it is a duplicate."""
@@ -33,6 +45,8 @@ def mark_unsent_objects(reference: Reference, is_incomplete: NDArray[np.bool_]) 
     counters = table.counters[0]
     slots = table.slots[: counters.slot_limit]
     for slot in slots:
+        if _is_published(slot) and _is_unlocated(slot, counters.frame):
+            is_incomplete[slot.intersection_row] = True
         if _is_awaiting_token(slot, counters.frame) and not _is_published(slot):
             is_missing = True
             for other in slots:

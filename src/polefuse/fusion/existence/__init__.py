@@ -36,8 +36,9 @@ then shrinks with the position's variance and with the doubt of `ranking`, which
 A sensor is confident of a slot that it has scored for about a second at 0.68 or more, or nearly as
 it scores its road users. The exception is a radar's possible echo (`echoes`): a slot that only it
 has, below its usual scores and below 0.77, that has always moved with a vehicle that another sensor
-confirms. It lies behind that vehicle, at the same range, or abreast as in a mirror, and cannot be a
-cyclist. Misses count against an echo also where the other sensors have seen no traffic.
+confirms. It lies behind that vehicle, at the same range, or abreast as in a mirror. Its velocity
+must fit that no worse than keeping pace, and clearly better if it may be a cyclist. Misses count
+against an echo also where the other sensors have seen no traffic.
 
 A road user whom one sensor steadily scores at 0.5 or more is therefore published where no other
 sensor can see, and from about 0.7 anywhere. That takes two or three images, or up to about 12 s if
@@ -95,7 +96,8 @@ sensors' scatter and persistent errors, and 0.15 s of travel is free.
 
 With feature tokens, `neighbours` removes a slot whose poles stay disjoint from those of a stronger
 one. With any tokens, it removes a vehicle inside another. A detected one stays if only the other's
-typical length encloses it, and an image of the last 1.5 s had a box for each.
+typical length encloses it, and an image of the last 1.5 s had a box for each. So does a car
+5 m or more from a bus that its camera does not see.
 
 The section `existence` of a bundle's `fusion.json` overrides the numbers in
 `existence/parameters.py`.

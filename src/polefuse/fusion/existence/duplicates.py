@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from polefuse.constants import BUS
+from polefuse.constants import BUS, CAR
 from polefuse.fusion.existence.bodies import Body, compare_bodies
 from polefuse.fusion.existence.sensors import (
     get_bias_variance,
@@ -20,7 +20,17 @@ from polefuse.fusion.existence.views import find_view, get_position
 from polefuse.fusion.geometry import measure_length, measure_square
 from polefuse.fusion.grid import find_neighbours
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.slots import ENTRY, VX, VY, Record, X, Y, count_frames
+from polefuse.fusion.slots import (
+    ENTRY,
+    SENSORS_PER_POLE,
+    VX,
+    VY,
+    Record,
+    RecordArray,
+    X,
+    Y,
+    count_frames,
+)
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 
@@ -42,6 +52,7 @@ _SPACING_SHARE_RANGE: Final = 0.25
 _SINGLE_WEIGHT: Final = 0.6  # misses are not independent
 _MAX_SINGLE_PROBABILITY: Final = 0.7
 _MIN_FLAGGED_LOG_ODDS: Final = -2.0
+_MIN_QUEUE_SPACING_M: Final = 5.0  # between the centres of a car and the shortest bus
 
 
 @internal_kernel
@@ -145,11 +156,28 @@ def _has_common_sensor(state: ModelState, index: int, other_index: int) -> bool:
 
 
 @internal_kernel
+def _may_be_queued(slots: RecordArray, state: ModelState, index: int, other_index: int) -> bool:
+    """Return whether a camera's car may wait beyond a short bus or truck that it does not see.
+
+    A radar calls the end of a bus a car, too. A sensor that follows both shows it in its images.
+    """
+    slot, other = slots[index], slots[other_index]
+    if not CAR == slot.estimate.class_index < other.estimate.class_index <= BUS:
+        return False
+    owner = state.views[index, state.beliefs[index].owner_index]
+    is_possible = other.size_precisions[0] == 0 and owner.sensor_row % SENSORS_PER_POLE == 0
+    is_possible &= measure_length(get_position(slot) - get_position(other)) > _MIN_QUEUE_SPACING_M
+    view_index = find_view(state, other_index, owner.sensor_row)
+    is_followed = view_index != NO_VIEW and state.views[other_index, view_index].support > 0
+    return bool(is_possible and owner.support > 0 and not is_followed)
+
+
+@internal_kernel
 def remove_if_enclosed(workspace: Workspace, state: ModelState, index: int) -> None:
     """Remove slot index if it has an enclosing_index, unless recent images have a box for each."""
     slot, belief = workspace.table.slots[index], state.beliefs[index]
     other_index, slot.enclosing_index = np.int64(slot.enclosing_index).item(), NO_SLOT
-    if other_index == NO_SLOT:
+    if other_index == NO_SLOT or _may_be_queued(workspace.table.slots, state, index, other_index):
         return
     frame, is_followed = workspace.table.counters[0].frame, False
     for view in state.views[index, : belief.view_count]:
@@ -176,6 +204,9 @@ def update_duplicate(workspace: Workspace, state: ModelState, index: int) -> int
             (other_index != index) & other.is_active & _is_stronger(state, other_index, index)
         )
         if is_rival & (other.estimate.existence >= _MIN_EXISTENCE):
+            is_queued = _may_be_queued(slots, state, index, other_index)
+            if is_queued or _may_be_queued(slots, state, other_index, index):
+                continue
             candidate = _compare_slots(workspace, state, index, other_index)
             if candidate > log_odds:
                 original_index, log_odds = other_index, candidate

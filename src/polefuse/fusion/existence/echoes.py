@@ -10,7 +10,7 @@ from typing import Final
 from polefuse.fusion.existence.sensors import get_real_mean
 from polefuse.fusion.existence.state import ModelState
 from polefuse.fusion.existence.views import get_position
-from polefuse.fusion.geometry import measure_length
+from polefuse.fusion.geometry import measure_length, measure_square
 from polefuse.fusion.grid import find_neighbours
 from polefuse.fusion.slots import SENSORS_PER_POLE, VX, VY, Record, X, Y
 from polefuse.fusion.workspace import Workspace
@@ -24,7 +24,8 @@ _VELOCITY_TOLERANCE: Final = 0.35  # relative to the source's speed
 _REFLECTION_RANGE_M: Final = (2.0, 14.0)  # behind the source
 _MIN_LOBE_COSINE: Final = 0.8
 _MIN_MIRROR_OFFSET_M: Final = 4.0  # more than the width of a lane
-# Many radars call a cyclist a car, so a slot up to this speed and distance from a source is kept.
+# Many radars call a cyclist a car, so up to this speed only the velocity can show an echo, unless
+# it is over this distance to the side.
 _CYCLING_SPEED_M_S, _CYCLING_DISTANCE_M = 8.0, 6.0
 # A slot's echo_count is its frames with a source minus those without. At the lower limit, the slot
 # has moved on its own, and is not tested again. Nor is one that other sensors have followed, or
@@ -33,6 +34,12 @@ _INDEPENDENT_COUNT: Final = -8
 _MAX_ECHO_COUNT: Final = 8
 _MAX_PARTED_COUNT: Final = 2  # consecutive frames without a source, since an alarm may be due
 _INDEPENDENT_SUPPORT: Final = 5.0
+# A side lobe or a second reflection has another velocity than its source, and a road user that
+# keeps pace has the same. From this difference, an image gives up to 1 of evidence for either.
+_MIN_DIFFERENCE_M_S: Final = 0.6
+_VELOCITY_VARIANCE_M2_S2: Final = 0.5
+_EVIDENCE_RETENTION: Final = 0.95  # per such image
+_DECISIVE_EVIDENCE: Final = 2.0
 
 
 @internal_kernel
@@ -41,8 +48,11 @@ def _get_velocity(slot: Record) -> complex:
 
 
 @internal_kernel
-def _may_repeat(slot: Record, source: Record, radar_m: complex) -> bool:
-    """Return whether slot lies and moves as an echo of source would, for a radar at radar_m."""
+def _compare_with_echo(slot: Record, source: Record, radar_m: complex) -> tuple[bool, float]:
+    """Return whether slot lies and moves as an echo of source would, for a radar at radar_m.
+
+    Also return the evidence of its velocity for that, against that of keeping pace with source.
+    """
     position_m, source_m = get_position(slot) - radar_m, get_position(source) - radar_m
     range_m, source_range_m = measure_length(position_m) + 1e-6, measure_length(source_m) + 1e-6
     expected_m_s, excess_m = _get_velocity(source), range_m - source_range_m
@@ -61,13 +71,18 @@ def _may_repeat(slot: Record, source: Record, radar_m: complex) -> bool:
         across_m_s = (expected_m_s * source_m.conjugate()).imag / source_range_m
         expected_m_s += 1j * source_m * (across_m_s * excess_m / source_range_m**2)
     error_m_s = measure_length(_get_velocity(slot) - expected_m_s)
-    return bool(is_match and error_m_s < _VELOCITY_TOLERANCE * speed_m_s)
+    evidence = measure_square(_get_velocity(slot) - _get_velocity(source)) - error_m_s**2
+    evidence = min(max(evidence / (2 * _VELOCITY_VARIANCE_M2_S2), -1.0), 1.0)
+    evidence *= measure_length(expected_m_s - _get_velocity(source)) > _MIN_DIFFERENCE_M_S
+    return bool(is_match and error_m_s < _VELOCITY_TOLERANCE * speed_m_s), evidence
 
 
 @internal_kernel
 def _may_be_cyclist(slot: Record, source: Record) -> bool:
-    is_near = measure_length(get_position(slot) - get_position(source)) < _CYCLING_DISTANCE_M
-    return bool(is_near and measure_length(_get_velocity(source)) < _CYCLING_SPEED_M_S)
+    speed_m_s = measure_length(_get_velocity(source))
+    offset_m2_s = (get_position(slot) - get_position(source)) * _get_velocity(source).conjugate()
+    is_near = abs(offset_m2_s.imag) < _CYCLING_DISTANCE_M * speed_m_s
+    return bool(is_near and speed_m_s < _CYCLING_SPEED_M_S)
 
 
 @internal_kernel
@@ -94,12 +109,20 @@ def update_echo(workspace: Workspace, state: ModelState, index: int) -> None:
     owner, has_source, is_explained = state.views[index, belief.owner_index], False, False
     pole = workspace.poles[owner.sensor_row // SENSORS_PER_POLE]
     count = find_neighbours(workspace.grid, slot.state[X], slot.state[Y], _SEARCH_RADIUS_M, 0.5)
+    is_confirmed, evidence = False, -1.0
     for other in workspace.grid.neighbours[:count]:
-        is_vehicle = other != index and state.beliefs[other].category == 0
-        if is_vehicle and _may_repeat(slot, slots[other], complex(pole.x_m, pole.y_m)):
-            has_source = True
-            is_confirmed = state.beliefs[other].corroboration > 0
-            is_explained |= is_confirmed and not _may_be_cyclist(slot, slots[other])
+        if other == index or state.beliefs[other].category:
+            continue
+        is_match, value = _compare_with_echo(slot, slots[other], complex(pole.x_m, pole.y_m))
+        if is_match:
+            has_source, evidence = True, max(evidence, value)
+            if state.beliefs[other].corroboration > 0:
+                is_confirmed = True
+                is_explained |= not _may_be_cyclist(slot, slots[other])
+    if owner.hit and has_source and evidence:
+        belief.echo_evidence = _EVIDENCE_RETENTION * belief.echo_evidence + evidence
+    is_explained |= is_confirmed and belief.echo_evidence > _DECISIVE_EVIDENCE
+    is_explained &= belief.echo_evidence > -_DECISIVE_EVIDENCE
     if owner.hit:
         belief.echo_count = min(belief.echo_count + 2 * has_source - 1, _MAX_ECHO_COUNT)
         belief.parted_count = 0 if has_source else belief.parted_count + 1

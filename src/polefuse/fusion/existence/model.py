@@ -12,6 +12,7 @@ from polefuse.fusion.existence.classes import (
 )
 from polefuse.fusion.existence.directions import check_direction
 from polefuse.fusion.existence.duplicates import remove_if_enclosed, update_duplicate
+from polefuse.fusion.existence.occlusions import update_occlusion
 from polefuse.fusion.existence.odds import MIN_CLUTTER_LOG_ODDS, add_coincidence, estimate_existence
 from polefuse.fusion.existence.ranking import measure_doubt
 from polefuse.fusion.existence.sensors import record_image, record_token
@@ -155,6 +156,7 @@ def _update_scores(workspace: Workspace, state: ModelState) -> None:
         if belief.is_active:
             remove_if_enclosed(workspace, state, index)
             slot, original_index = table.slots[index], update_duplicate(workspace, state, index)
+            update_occlusion(workspace, state, index)
             estimate_existence(workspace, state, index)
             if belief.duplicate_log_odds > state.parameters[0].merge_log_odds:
                 slot.is_active = False

@@ -43,9 +43,10 @@ _STILL_VARIANCE_M2_S2: Final = 0.3
 _CLASS_SCORE_SHARE: Final = 0.1  # of a score, which ranks objects by the certainty of their class
 _MIN_MISSED_EVIDENCE: Final = 0.5
 # These keep a slot: that of a false source, so that its tokens start no new ones, and for 2.5 s
-# that of a hidden road user, with its ID.
+# that of a hidden road user, with its ID. Behind a truck or a bus, that is 5 s.
 _SOURCE_EXISTENCE: Final = 0.02
 _HIDDEN_EXISTENCE: Final = 0.03
+_OCCLUDED_EXISTENCE: Final = 0.08
 
 
 @internal_kernel
@@ -208,7 +209,8 @@ def estimate_existence(workspace: Workspace, state: ModelState, index: int) -> N
         departure_odds *= _convert_to_odds(belief.departure_evidence) - 1
     belief.real_probability = 1 / (1 + odds + departure_odds)
     floor = _SOURCE_EXISTENCE * (belief.token_count > 1 or belief.departure_evidence < 1)
-    floor += _HIDDEN_EXISTENCE / (1 + odds) * (belief.token_count > 2)
+    hidden_existence = _OCCLUDED_EXISTENCE if belief.is_occluded else _HIDDEN_EXISTENCE
+    floor += hidden_existence / (1 + odds) * (belief.token_count > 2)
     estimate.existence = max(belief.real_probability, floor)
 
     misplaced_odds = compute_mispairing_odds(workspace, state, index)

@@ -97,6 +97,7 @@ BELIEF_DTYPE: Final = np.dtype(
         ("contradicts_traffic", np.bool_),  # its first steps have
         ("is_confident", np.bool_),  # a sensor reports it like a road user, whatever others do
         ("is_echo", np.bool_),  # see echoes.py
+        ("is_occluded", np.bool_),  # see occlusions.py
         ("view_count", np.int32),
         ("birth_frame", np.int32),
         ("inherited_age_s", np.float32),  # from a history, before birth_frame
@@ -118,6 +119,7 @@ BELIEF_DTYPE: Final = np.dtype(
         ("familiar_evidence", np.float32),  # the part of the views that are is_familiar, unlimited
         ("presumed_evidence", np.float32),  # miss_evidence, also of sensors that are no witnesses
         *((name, np.int16) for name in ("echo_count", "parted_count")),
+        ("echo_evidence", np.float32),  # from its velocity; see echoes.py
         ("joint_frame", np.int32),  # the newest image with it and an enclosing vehicle
         ("real_probability", np.float32),
     ],

@@ -1,7 +1,6 @@
 """A distant car that passes behind a standing bus, with a range_m of 150."""
 
 from polefuse.constants import SECOND_NS
-from tests.support.known_issues import check_precondition, mark_known_issue
 from tests.support.pole.detectors import RoadUser
 from tests.support.sector.long_range import (
     WEST_APPROACH,
@@ -24,7 +23,6 @@ def is_occluded(position_m):
     return abs(crossing_m - BUS.position_m) < BUS_LENGTH_M / 2
 
 
-@mark_known_issue("the track ends during the 3 s of occlusion, and tracks are never joined")
 def test_distant_car_keeps_its_id_behind_a_bus():
     start_s = None
 
@@ -41,5 +39,5 @@ def test_distant_car_keeps_its_id_behind_a_bus():
     ids_before, ids_after = (
         [item.id for item in list_confident(results[index]) if item.y_m < -4] for index in (25, -1)
     )
-    check_precondition(len(ids_before) == len(ids_after) == 1, "the car is listed in both results")
+    assert len(ids_before) == len(ids_after) == 1
     assert ids_after == ids_before
