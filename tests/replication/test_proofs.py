@@ -191,6 +191,26 @@ def test_cached_loss_does_not_hide_a_result_that_no_manifest_has_listed():
     assert read_frame(cluster, 2, frame).outcomes == [b"result"]
 
 
+def test_result_that_only_the_third_disk_holds_is_recovered():
+    assert check_seed(556001359, ScheduleKind.COMPOUND)[0] == {}
+
+
+def test_result_that_no_manifest_lists_is_served_and_copied():
+    cluster = build_cluster(*build_restart(5), is_single_fault=False)
+    frame, outcome = get_frame(5500 * 10**6), b"<result 99999>"
+    cluster.environment.run_until(4 * SECOND_NS)
+    storage = cluster.processes[0]._storage
+    cluster.environment.run_until(5700 * 10**6)
+    storage.execute_requests([WriteHistory([HistoryEntry(frame, frame + 1, outcome)])])
+    cluster.environment.run_until(6 * SECOND_NS)
+    run_to_condition(cluster, lambda: frame in cluster.processes[2].replica._learner.known)
+    answer = read_frame(cluster, 2, frame - 1)
+    assert (answer.status, answer.stop_frame) == (ReadStatus.LOST, frame)
+    assert read_frame(cluster, 2, frame).outcomes == [outcome]
+    cluster.environment.run_until(14 * SECOND_NS)
+    assert cluster.environment.trace.sync_times_ns[outcome].keys() == {*NODES}
+
+
 def test_former_member_retires_only_after_its_results_have_replaced_the_losses(monkeypatch):
     faults = *build_restart(15), build_fault(25, 1, FaultKind.CRASH, 2)
     changes = (build_change(30, (0, 1, 3)),)

@@ -14,11 +14,14 @@ from polefuse.results.rendering import render_results
 from polefuse.results.selection import select_intersections
 from polefuse.server.configuration.store import ConfigurationStore
 from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.requests import ManifestRecord, SealRecord, WriteHistory, WriteVotes
 from polefuse.storage.saved_replica import SavedReplica
+from polefuse.storage.values import LOST_OUTCOME, HistoryEntry
 from tests.support.outcomes import build_outcome
 from tests.support.process_cluster import wait_until
+from tests.support.replication.replica_directory import build_checkpoint, execute_requests
 from tests.support.server import lost_changes
-from tests.support.server.backup import read_files
+from tests.support.server.backup import build_entries, read_files
 from tests.support.server.configuration_rounds import INITIAL
 from tests.support.server.histories import NAMES, restart_nodes
 from tests.support.server.intersection_tables import add_intersection
@@ -34,6 +37,18 @@ def test_selected_intersections_render_as_before():
     for kept_ids in ([*expected][::2], [*expected][1:], [*expected][3:4]):
         selected = render_results(select_intersections(packed, kept_ids), 7)
         assert selected == {key: expected[key] for key in kept_ids}
+
+
+@pytest.mark.parametrize(("seal_frame", "expected_stop"), [(None, 30), (5, 30), (24, 25)])
+def test_import_source_has_the_results_that_no_manifest_lists(tmp_path, seal_frame, expected_stop):
+    entries, seals = build_entries(0, 30), [SealRecord(seal_frame)] * (seal_frame is not None)
+    loss = HistoryEntry(20, 21, LOST_OUTCOME)
+    checkpoint = [*build_checkpoint().records, *seals, ManifestRecord([0, 20], 0)]
+    written = WriteHistory([*entries[:20], loss, *entries[21:]])
+    execute_requests(tmp_path, WriteVotes(checkpoint, is_checkpoint=True), written)
+    replica = SavedReplica(tmp_path)
+    replica.add_unlisted_results()
+    assert [*replica.iterate_entries(replica.known)] == entries[:20] + entries[21:expected_stop]
 
 
 def run_import(cluster, volume_name, *options, expected_status=0):

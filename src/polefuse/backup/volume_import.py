@@ -73,7 +73,9 @@ def _load_sources(volumes: Mapping[Path, NodeAssignment], sector: int) -> list[S
         if (sector_path := DataDirectory(path).get_sector_path(sector)).is_dir():
             with name_errors(sector_path):
                 if has_history(sector_path):
-                    replicas.append((volume, SavedReplica(sector_path, reads_format_1=True)))
+                    replica = SavedReplica(sector_path, reads_format_1=True)
+                    replica.add_unlisted_results()
+                    replicas.append((volume, replica))
     for volume, replica in replicas:
         others = (item for other, item in replicas if other.node != volume.node)
         replica.add_proven_results([vote for item in others for vote in item.votes])

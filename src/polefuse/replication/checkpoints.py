@@ -59,6 +59,7 @@ def load_records(
             losses.record = record
         elif not isinstance(record, FingerprintRecord | PlanRecord):
             acceptor.load_record(record)
+    learner.unlisted = FrameSet(completion.unlisted_bounds)
     learner.newest_plan = find_newest_plan(completion.records)
     learner.load_spans(acceptor.list_accepted_spans())
     losses.add_confirmations(completion.host_confirmations)

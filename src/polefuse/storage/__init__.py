@@ -33,8 +33,8 @@ counts on from it, and only a ready replica's clock lowers it. `polefuse backup`
 what a stopped node lacks.
 
 A vote stays in the vote file until its frame is fsynced in the history. Start-up reads only the
-identity and vote files. Never delete single files; to rebuild a replica, stop the node and empty
-its data directory.
+identity and vote files, and the indexes of the frames that the vote files do not list. Never delete
+single files; to rebuild a replica, stop the node and empty its data directory.
 
 Reads
 -----

@@ -13,8 +13,10 @@ from polefuse.storage.copy_detection import (
     read_fingerprint,
 )
 from polefuse.storage.file_system import FileSystem
+from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.history_files import HistoryFiles
 from polefuse.storage.host_record import HostRecord
+from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.replica_directory import (
     MisplacedFileError,
     ReplicaDirectory,
@@ -200,7 +202,18 @@ class Storage:
             is_copy=self._is_copy,
             host_history_id=NO_HISTORY if host.is_unused else host.history_id,
             host_confirmations=host.confirmations if is_followed else [],
+            unlisted_bounds=self._find_unlisted_frames(records).bounds if epochs else [],
         )
+
+    def _find_unlisted_frames(self, records: list[LogRecord]) -> FrameSet:
+        frames = FrameSet((0, MAX_FRAME))
+        manifests = [record for record in records if isinstance(record, ManifestRecord)]
+        if manifests:
+            frames = frames.subtract(FrameSet(manifests[-1].stored_bounds))
+        try:
+            return self._history_files.find_outcomes(frames)
+        except OSError:  # A replica starts without its history, and a read reports the error.
+            return FrameSet()
 
     def _write_checkpoint(self, records: list[LogRecord]) -> None:
         self._vote_log.verify_files()

@@ -15,6 +15,7 @@ from typing import Final
 import numpy as np
 
 from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.framing import RECORD_HEADER_BYTES
 from polefuse.storage.limits import (
     BULK_BATCH_BYTES,
     MAX_FRAME,
@@ -29,6 +30,7 @@ from polefuse.storage.values import LOST_OUTCOME, HistoryEntry
 _SEGMENT_PREFIX: Final = "history-"
 _OUTAGE_SEGMENT: Final = "outages"
 _ENTRY_HEADER: Final = struct.Struct("<qq")  # start, stop
+_LOSS_RECORD_BYTES: Final = RECORD_HEADER_BYTES + _ENTRY_HEADER.size + len(LOST_OUTCOME)
 _INDEX_ROW: Final = np.dtype(
     [("start", "<i8"), ("stop", "<i8"), ("offset", "<u8"), ("size", "<u4")]
 )
@@ -99,6 +101,23 @@ class HistoryFiles:
             start = entries[-1].stop
             byte_count += sum([len(entry.outcome) for entry in entries])
         return start, byte_count
+
+    def find_outcomes(self, frames: FrameSet) -> FrameSet:
+        """Return those of frames whose index rows name an outcome. Only a read verifies it."""
+        found = FrameSet()
+        for name in self._directory.list_files(_SEGMENT_PREFIX):
+            segment, _, extension = name.partition(".")
+            held = find_file_frames(name)
+            if extension == "index" and held and frames.overlaps(held.start, held.stop):
+                for start, stop, _, size in self._load_rows(segment, held.start, held.stop):
+                    if stop == start + 1 and size > _LOSS_RECORD_BYTES:
+                        found.add_range(start, stop)
+        rows = self._load_rows(_OUTAGE_SEGMENT, 0, MAX_FRAME)
+        rows = [row for row in rows if frames.overlaps(*row[:2])]
+        for entry in self._read_rows(_OUTAGE_SEGMENT, rows, 0):
+            if entry.outcome != LOST_OUTCOME:
+                found.add_range(entry.start, entry.stop)
+        return found.subtract(found.subtract(frames))
 
     def has_segment(self, frame: int) -> bool:
         """Return whether the segment of frame has records, which nothing may replace."""

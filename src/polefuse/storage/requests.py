@@ -264,3 +264,5 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     host_confirmations: list[tuple[int, int]] = msgspec.field(default_factory=list)
     is_present: bool = False  # of a FetchSegment: the local segment already holds the frames
     is_partial: bool = False  # of a DeleteHistory: expired segments may remain
+    # Of a LoadVotes: the frames that have an outcome in the history files, but not in the manifest.
+    unlisted_bounds: list[int] = msgspec.field(default_factory=list)

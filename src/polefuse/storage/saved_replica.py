@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from polefuse.storage.file_system import LocalFileSystem
 from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.history_files import HistoryFiles
-from polefuse.storage.limits import BULK_BATCH_BYTES
+from polefuse.storage.limits import BULK_BATCH_BYTES, MAX_FRAME
 from polefuse.storage.replica_directory import (
     IDENTITY_FILE_NAME,
     ReplicaDirectory,
@@ -19,6 +19,7 @@ from polefuse.storage.requests import (
     AcceptRecord,
     EpochsRecord,
     ManifestRecord,
+    SealRecord,
 )
 from polefuse.storage.values import HistoryEntry
 from polefuse.storage.vote_log import VOTE_FILE_NAMES, VoteLog
@@ -84,6 +85,19 @@ class SavedReplica:
                     span.start, span.stop, span.value.outcome
                 )
                 self.known.add_range(span.start, span.stop)
+
+    def add_unlisted_results(self) -> None:
+        """Count as known the results in the history files that no manifest lists yet.
+
+        Those after an undecided seal are left out, since the vote log may lack their epoch.
+        """
+        if self.vote_log.has_lost_batches:
+            return
+        seals = (item.frame for item in self.records if isinstance(item, SealRecord))
+        stop = min((frame + 1 for frame in seals if frame not in self.known), default=MAX_FRAME)
+        unlisted = self.history.find_outcomes(FrameSet((0, stop)).subtract(self.known))
+        for start, stop in unlisted.list_ranges():
+            self.known.add_range(start, stop)
 
     @property
     def stop_frame(self) -> int:

@@ -33,6 +33,7 @@ class Learner:
         self.damaged = FrameSet()  # decided and once stored, but unreadable
         self.logged = FrameSet()  # decided with the value of this replica's vote, and not stored
         self.lost = FrameSet()  # stored with LOST_OUTCOME, as far as writes and reads have shown
+        self.unlisted = FrameSet()  # not stored, but an earlier process wrote their outcomes
         self.cache: dict[int, Span] = {}  # by start: unstored spans and the newest stored ones
         self.newest_frame = NO_FRAME  # learned by this incarnation
         self.newest_plan = NO_PLAN
@@ -161,6 +162,7 @@ class Learner:
         """Update lost from entries, which were written to or read from the history files."""
         previous = FrameSet(self.lost.bounds)
         update_lost_frames(self.lost, entries)
+        self.lost = self.lost.subtract(self.unlisted)  # An outcome takes precedence in the files.
         # A cached loss would hide the outcomes that have replaced it.
         for start, stop in previous.subtract(self.lost).list_ranges():
             for span in self.list_cached_spans(start, stop):
@@ -207,6 +209,8 @@ class Learner:
             self._writer.defer_manifest(self.build_manifest())
 
     def _adopt_stored_frames(self) -> None:
+        if self.unlisted.bounds:
+            self.unlisted = self.unlisted.subtract(self.stored)
         for start, stop in self.stored.list_ranges():
             self.known.add_range(start, stop)
             if self.damaged.bounds:

@@ -68,6 +68,7 @@ class HistorySources:
         outcome that no round has yet decided again after a restart, and must not be stored.
         """
         read_id = next(self._read_ids)
+        has_capacity = len(self._disk_callbacks) < MAX_PENDING_DISK_READS
         if node != self._membership.node:
             expiry_ns = self._timeline.now.monotonic_ns + READ_TIMEOUT_NS
             self._peer_fetches[read_id] = _PeerFetch(start, expiry_ns, callback)
@@ -78,7 +79,11 @@ class HistorySources:
             start, stop, max_bytes
         ):
             callback(entries)
-        elif self._is_on_disk(start) and len(self._disk_callbacks) < MAX_PENDING_DISK_READS:
+        elif accepts_proof and start in self._learner.unlisted and has_capacity:
+            # The frame stays unknown, because the vote log may lack an epoch that it decided.
+            self._recovery_read_ids.add(read_id)
+            self._read_disk(ReadHistory(read_id, start, stop, max_bytes, is_deferrable), callback)
+        elif self._is_on_disk(start) and has_capacity:
             self._read_disk(ReadHistory(read_id, start, stop, max_bytes, is_deferrable), callback)
         else:
             callback([])
@@ -187,9 +192,12 @@ class HistorySources:
         entries = []
         for span in sorted(self._learner.list_cached_spans(start, stop), key=lambda s: s.start):
             if span.start <= start < min(span.stop, stop) and max_bytes > 0:
-                # The files can hold an outcome that no manifest listed when the loss was decided.
-                if span.value.outcome == LOST_OUTCOME and self._is_on_disk(start):
-                    break
+                if span.value.outcome == LOST_OUTCOME:
+                    # The files can hold outcomes that no manifest listed when the loss was decided.
+                    unlisted = self._learner.unlisted
+                    if self._is_on_disk(start) or start in unlisted:
+                        break
+                    stop = min([stop, *(edge for edge in unlisted.bounds if edge > start)])
                 entries.append(HistoryEntry(start, min(span.stop, stop), span.value.outcome))
                 start = span.stop
                 max_bytes -= len(span.value.outcome)
