@@ -17,6 +17,6 @@ Rejected:
 
 **Cost.** One optional field. Sites without it keep their checksums and keys.
 
-**Limit.** The IDs are still reused, since nothing that the restore reads differs from a site that never had them.
+The IDs themselves were [reused until later](bug-forgotten-pole-ids-reused.md).
 
 **Tests.** `tests/server/test_reused_ids.py`.

@@ -13,10 +13,4 @@ In the tester's script, the car is now 0.04 m off. The script still fails, becau
 
 **Test.** `test_pole_with_a_stale_key_file_takes_its_schedule_from_the_replicas`.
 
-## Still open: pole and sector IDs that nothing remembers
-
-A sector's ID is its UDP port, and a pole's ID is in its key file. If the backups, the host directories and the site directory all predate an addition, `add-intersections` has the same input whether it repeats that addition or makes another.
-The manual promises that a repetition fits the installed key files, which needs the old IDs. So another addition gets them too (`forgotten_ids`), and a repetition in another order gets another port, at which its poles are silent until they have the new files.
-
-Numbering poles from a new start unless `former_intersection_id` is given would end their reuse. It was not built: everyone who follows the released manual would then have to visit the poles, and `update-poles` has no such column.
-The known effects of a reused ID are fixed one by one: [keys](bug-lost-pole-key-reused.md), [revocations](bug-forgotten-pole-id-stays-revoked.md) and [the archive](bug-refill-deletes-another-sector.md).
+[Pole IDs are no longer reused](bug-forgotten-pole-ids-reused.md). Sector IDs, and so the ports, still are.

@@ -41,7 +41,7 @@ If the backups and the site directory both predate an addition, only an archive,
 The command cannot tell a repetition from a new intersection, so the operator states it with the column `former_intersection_id`. A new sector with such an ID starts with its retention period
 as lost frames, which an import can fill. The same applies to an intersection whose name is a number, whose earlier frames then read 410 instead of 404. Both end one retention period after the restore.
 
-Pole IDs that no data remembers are still assigned again, because the installed key files contain them. Salts keep the keys apart. Sector IDs are too, because they are port offsets;
+Pole IDs [followed later](bug-forgotten-pole-ids-reused.md). Sector IDs that no data remembers are still assigned again, because they are port offsets;
 an import matches sectors by their intersections, and a new sector is refused while a node has results under its ID.
 
 Nothing here was timed. No frame path changed.

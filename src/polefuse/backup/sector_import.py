@@ -269,11 +269,13 @@ class SectorImporter:
         yield entries
 
     def _describe_unknown_id(self, intersection_id: int, frame: int) -> str:
-        name = next((item.name for item in self._source_items if item.id == intersection_id), "?")
+        items = [item for item in self._source_items if item.id == intersection_id]
+        name = items[0].name if items else "?"
+        poles = {pole.name: pole.id for item in items for pole in item.poles}
         return (
             f"from frame {frame}, {self._source.path} has results of intersection "
             f"id:{intersection_id} ({name!r}), but the site has no intersection with that ID and "
-            f"centre. Add it again with former_intersection_id = {intersection_id}, or repeat the "
-            "change of its centre, and then repeat the command. To give up an intersection that "
-            "the site lacks, pass --omit-unknown"
+            f"centre. Add it again with former_intersection_id = {intersection_id} and "
+            f"former_pole_id = {poles}, or repeat the change of its centre, and then repeat the "
+            "command. To give up an intersection that the site lacks, pass --omit-unknown"
         )

@@ -55,7 +55,11 @@ def update_poles(
     """Apply a survey of existing intersections. A row with a new pole name adds that pole."""
     from polefuse.config.pole_table import apply_survey
 
-    apply_edit(site, lambda current: replace(current, sectors=apply_survey(current.sectors, poles)))
+    def edit_site(current: Site) -> Site:
+        is_restored = find_start_id(current) is not None
+        return replace(current, sectors=apply_survey(current.sectors, poles, is_restored))
+
+    apply_edit(site, edit_site)
 
 
 @command.command()

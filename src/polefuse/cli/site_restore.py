@@ -63,7 +63,8 @@ def restore_site(
     report_progress(
         f"The site is restored, at revision {restore.connection.site.revision}. Copy site.toml, "
         "access.json and ca.pem to every server, and start new backups. To add an intersection "
-        "again that the restore lacks, give its ID in the column former_intersection_id."
+        "again that the restore lacks, give its ID in the column former_intersection_id, and for a "
+        "single pole in former_pole_id. Otherwise they get new IDs, and need new key files."
     )
     if new_credentials:
         report_progress(

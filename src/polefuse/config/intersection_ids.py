@@ -10,14 +10,14 @@ from polefuse.config.configuration import find_restore_frame
 from polefuse.config.revisions import identify_branch
 from polefuse.config.site import Sector, Site
 
-_FIRST_START_ID: Final = 1_000_000
+FIRST_RESTORED_ID: Final = 1_000_000
 _START_ID_COUNT: Final = 15_000_000
 
 
 def find_start_id(site: Site) -> int | None:
     """Return the first ID of the additions to site's generation; None if it was never restored."""
     branch = identify_branch(site)
-    return _FIRST_START_ID + branch % _START_ID_COUNT if branch else None
+    return FIRST_RESTORED_ID + branch % _START_ID_COUNT if branch else None
 
 
 def may_have_former_results(site: Site, sector: Sector, first_frame: int) -> bool:

@@ -75,6 +75,13 @@ def correct_pose(pole: Pole, east_m: float, north_m: float, heading_deg: float) 
     return replace(pole, latitude=latitude, longitude=longitude, heading_deg=heading_deg)
 
 
+def derive_key_salt(pole: Pole, intersection_name: str) -> str:
+    """Return a hexadecimal digest of the names and the position with which pole is added."""
+    return hash_content(
+        repr((intersection_name, pole.name, pole.latitude, pole.longitude)).encode()
+    )
+
+
 def assign_key_salts(current: Site, target: Site) -> Site:
     """Return target, in which the poles of current keep their key_salt and the others get one.
 
@@ -84,8 +91,7 @@ def assign_key_salts(current: Site, target: Site) -> Site:
     salts = current.key_salts
 
     def assign_salt(pole: Pole, intersection: Intersection) -> Pole:
-        fields = intersection.name, pole.name, pole.latitude, pole.longitude
-        return replace(pole, key_salt=salts.get(pole.id, hash_content(repr(fields).encode())))
+        return replace(pole, key_salt=salts.get(pole.id, derive_key_salt(pole, intersection.name)))
 
     items = target.iterate_intersections()
     return replace_poles(target, (assign_salt(pole, item) for item in items for pole in item.poles))

@@ -20,6 +20,7 @@ from polefuse.config.geography import (
     LocalProjection,
     measure_distance_m,
 )
+from polefuse.config.pole_ids import PoleIdAllocator
 from polefuse.config.site import (
     MAX_ID,
     MAX_NAME_LENGTH,
@@ -34,6 +35,7 @@ from polefuse.errors import InputError
 _REQUIRED_COLUMNS: Final = ("name", "intersection", "sector", "latitude", "longitude", "heading")
 _CENTRE_COLUMNS: Final = ("intersection_latitude", "intersection_longitude")
 _FORMER_ID_COLUMN: Final = "former_intersection_id"
+_FORMER_POLE_ID_COLUMN: Final = "former_pole_id"
 _ALIASES: Final = {
     "pole": "name",
     "pole_name": "name",
@@ -63,10 +65,11 @@ def add_pole_table(
     A row names its sector; an unknown name creates an unplaced sector with budget_mbit_s. An
     intersection cell that is a number is also the ID, unless the column former_intersection_id
     gives one. Other IDs are the free ones from start_id, or else follow the highest in use.
+    start_id is set only in a restored site, where PoleIdAllocator avoids forgotten pole IDs.
     """
     if not 0 < budget_mbit_s < math.inf:
         raise InputError(f"budget_mbit_s = {budget_mbit_s}: expected a positive number")
-    optional_columns = (*_CENTRE_COLUMNS, _FORMER_ID_COLUMN)
+    optional_columns = (*_CENTRE_COLUMNS, _FORMER_ID_COLUMN, _FORMER_POLE_ID_COLUMN)
     table = read_csv_table(
         path, _REQUIRED_COLUMNS, optional_columns, aliases=_ALIASES, max_bytes=_MAX_FILE_BYTES
     )
@@ -95,21 +98,22 @@ def add_pole_table(
     return list(by_id.values())
 
 
-def apply_survey(sectors: Sequence[Sector], path: Path) -> tuple[Sector, ...]:
+def apply_survey(
+    sectors: Sequence[Sector], path: Path, is_restored: bool = False
+) -> tuple[Sector, ...]:
     """Return sectors with the poses in the CSV file at path, whose intersections must exist.
 
     A row with a new pole name adds a pole. Poles that the file omits are kept, and so is a centre.
     A cell "id:N" selects a pole or an intersection by its ID.
     """
     required = [column for column in _REQUIRED_COLUMNS if column != "sector"]
-    table = read_csv_table(
-        path, required, ("sector", *_CENTRE_COLUMNS), aliases=_ALIASES, max_bytes=_MAX_FILE_BYTES
-    )
-    poles, centres = _read_poles(table, 0), _read_centres(table)
+    optional = ("sector", *_CENTRE_COLUMNS, _FORMER_POLE_ID_COLUMN)
+    table = read_csv_table(path, required, optional, aliases=_ALIASES, max_bytes=_MAX_FILE_BYTES)
+    poles, centres = _read_poles(table), _read_centres(table)
     existing = [item for sector in sectors for item in sector.intersections]
     by_id = {item.id: item for item in existing}
     indices_by_name = _group_rows([item.name for item in existing])
-    free_ids = itertools.count(_find_free_pole_id(sectors))
+    pole_ids = _PoleIds(table, sectors, is_restored)
     surveyed_ids: set[int] = set()
     for key, rows in _group_rows(_read_names(table, "intersection")).items():
         ids = [existing[index].id for index in indices_by_name.get(key, ())]
@@ -127,7 +131,9 @@ def apply_survey(sectors: Sequence[Sector], path: Path) -> tuple[Sector, ...]:
         _validate_poles(table, rows, replace(item, poles=surveyed))
         merged = {pole.id: pole for pole in item.poles}
         for row, pole in zip(rows, surveyed, strict=True):
-            updated = _match_pole(table, row, pole, item) or replace(pole, id=next(free_ids))
+            updated = _match_pole(table, row, pole, item) or pole_ids.assign_id(
+                row, pole, item.name
+            )
             if updated.id in surveyed_ids:
                 raise table.build_error(row, "name", f"appears twice in intersection {item.name!r}")
             surveyed_ids.add(updated.id)
@@ -200,18 +206,44 @@ def _read_positions(table: CsvTable, latitude: str, longitude: str) -> list[tupl
     return list(zip(latitudes.tolist(), longitudes.tolist(), strict=True))
 
 
-def _read_poles(table: CsvTable, first_id: int) -> list[Pole]:
+def _read_poles(table: CsvTable) -> list[Pole]:
+    """Return the pole of each row, with the row as its ID."""
     names = _read_names(table, "name")
     positions = _read_positions(table, "latitude", "longitude")
     headings_deg = (table.parse_floats("heading", -360, 360) % 360).tolist()
     return [
-        Pole(first_id + row, names[row], *positions[row], headings_deg[row])
-        for row in range(table.row_count)
+        Pole(row, names[row], *positions[row], headings_deg[row]) for row in range(table.row_count)
     ]
 
 
-def _find_free_pole_id(sectors: Sequence[Sector]) -> int:
-    return max((key for sector in sectors for key in sector.used_pole_ids), default=-1) + 1
+def _read_optional_id(table: CsvTable, row: int, column: str, text: str) -> int | None:
+    if (value := _parse_id(text)) is None and text:
+        problem = f"expected an integer from 0 to {MAX_ID}, or an empty cell"
+        raise table.build_error(row, column, problem)
+    return value
+
+
+class _PoleIds:
+    """Gives each new pole of table the ID in the column former_pole_id, or else a free one."""
+
+    def __init__(self, table: CsvTable, sectors: Sequence[Sector], is_restored: bool) -> None:
+        self._table, column = table, _FORMER_POLE_ID_COLUMN
+        texts = table.get_texts(column) if table.has_column(column) else []
+        ids = (_read_optional_id(table, row, column, text) for row, text in enumerate(texts))
+        self._stated_ids = {row: key for row, key in enumerate(ids) if key is not None}
+        self._allocator = PoleIdAllocator(sectors, is_restored, self._stated_ids.values())
+        self._used_ids = set(self._allocator.used_ids)
+
+    def assign_id(
+        self, row: int, pole: Pole, intersection_name: str, former_id: int | None = None
+    ) -> Pole:
+        """Return pole with its ID. former_id is that of its intersection."""
+        if (pole_id := self._stated_ids.get(row)) is None:
+            pole_id = self._allocator.allocate_id(pole, intersection_name, former_id)
+        elif pole_id in self._used_ids:
+            raise self._table.build_error(row, _FORMER_POLE_ID_COLUMN, "another pole has had it")
+        self._used_ids.add(pole_id)
+        return replace(pole, id=pole_id)
 
 
 def _read_centres(table: CsvTable) -> list[tuple[float, float]] | None:
@@ -238,11 +270,9 @@ def _read_former_ids(table: CsvTable, rows_by_name: dict[str, list[int]]) -> dic
             if texts[row] != texts[rows[0]]:
                 problem = f"the intersection's first row has {texts[rows[0]]!r:.50}"
                 raise table.build_error(row, _FORMER_ID_COLUMN, problem)
-        if (former_id := _parse_id(texts[rows[0]])) is not None:
+        former_id = _read_optional_id(table, rows[0], _FORMER_ID_COLUMN, texts[rows[0]])
+        if former_id is not None:
             ids[key] = former_id
-        elif texts[rows[0]]:
-            problem = f"expected an integer from 0 to {MAX_ID}, or an empty cell"
-            raise table.build_error(rows[0], _FORMER_ID_COLUMN, problem)
     return ids
 
 
@@ -251,11 +281,18 @@ def _read_intersections(
 ) -> Iterator[tuple[list[int], Intersection]]:
     """Yield each new intersection with its rows of table."""
     existing = [item for sector in sectors for item in sector.intersections]
-    poles = _read_poles(table, _find_free_pole_id(sectors))
+    poles = _read_poles(table)
     centres, names = _read_centres(table), _read_names(table, "intersection")
     rows_by_name = _group_rows(names)
     named_ids = {key: value for key in rows_by_name if (value := _parse_id(key)) is not None}
-    named_ids |= _read_former_ids(table, rows_by_name)
+    former_ids = _read_former_ids(table, rows_by_name)
+    named_ids |= former_ids
+    pole_ids = _PoleIds(table, sectors, start_id is not None)
+    keys = {row: key for key, rows in rows_by_name.items() for row in rows}
+    poles = [
+        pole_ids.assign_id(row, pole, names[rows_by_name[keys[row]][0]], former_ids.get(keys[row]))
+        for row, pole in enumerate(poles)
+    ]
     used_ids = {key for sector in sectors for key in sector.used_intersection_ids}
     used_names = {_normalize_name(item.name) for item in existing}
     taken_ids = {*used_ids, *named_ids.values()}
