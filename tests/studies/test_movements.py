@@ -251,6 +251,34 @@ def test_road_users_with_a_long_wait_are_counted_once(tmp_path, start_s, wait_s,
     ]
 
 
+@pytest.mark.parametrize(
+    ("start_s", "outage_s"), [(20, 4), (25, 10), (55, 25), (75, 20), (85, 25), (104, 15)]
+)
+def test_road_users_who_wait_through_an_outage_are_counted_once(tmp_path, start_s, outage_s):
+    scene, breaks = Scene(), [range(10 * start_s, 10 * (start_s + outage_s))]
+    right = [(0, -40, -5), (3, -10, -5), (4, -7, -8), (122, -7, -8), (126, -5, -40)]
+    scene.add_user(MIDNIGHT, right, breaks=breaks)
+    for name, x_m in (("bus", 0), ("car", 10)):  # The car has already shown its exit.
+        waypoints = [(0, x_m - 50, -2), (6, x_m, -2), (123, x_m, -2), (128, x_m + 50, -2)]
+        scene.add_user(MIDNIGHT, waypoints, name, breaks=breaks)
+    crossing = [(0, -10, 12), (7, 0, 12), (121, 0, 12), (128, 10, 12)]
+    scene.add_user(MIDNIGHT, crossing, "pedestrian", breaks=breaks)
+    assert sorted(list_passages(tmp_path, scene, 3)) == [
+        ("north", "crosswalk", "pedestrian"),
+        ("west", "right", "car"),
+        ("west", "through", "bus"),
+        ("west", "through", "car"),
+    ]
+
+
+def test_standing_tracks_are_not_joined_while_other_road_users_are_seen(tmp_path):
+    scene = Scene()
+    crossing = [(0, -10, 12), (7, 0, 12), (30, 0, 12), (37, 10, 12)]
+    scene.add_user(MIDNIGHT, crossing, "pedestrian", breaks=[range(100, 250)])
+    scene.add_user(MIDNIGHT + 120, THROUGH)
+    assert list_passages(tmp_path, scene) == [("west", "through", "car")]
+
+
 @pytest.mark.parametrize("duration_s", [100, 300])
 def test_vehicle_that_creeps_through_in_a_queue_is_counted_once(tmp_path, duration_s):
     waypoints = [(0, -40, -2), (3, -12, -2), (duration_s, 22, -2), (duration_s + 4, 40, -2)]

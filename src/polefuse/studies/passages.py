@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from polefuse.constants import PEDESTRIAN
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.row_types import Rows
-from polefuse.studies.trajectories import MAX_GAP_FRAMES, Trajectories
+from polefuse.studies.trajectories import MAX_GAP_FRAMES, MAX_OUTAGE_FRAMES, Trajectories
 
 # The directions are those of travel, and x_m and y_m give the point of entry. sample is the index
 # in Trajectories.samples of the closest approach to the centre, or of the step across a line.
@@ -114,6 +114,21 @@ def _is_passage(samples: Rows, entry: int, last: int) -> bool:
 
 
 @internal_kernel
+def _find_observed_sample(samples: Rows, index: int) -> int:
+    """Return the first sample from index on that is not interpolated."""
+    while index < len(samples) - 1 and samples[index]["score"] == 0:
+        index += 1
+    return index
+
+
+@internal_kernel
+def _precedes_outage(samples: Rows, index: int) -> bool:
+    """Return whether a period may end before the sample that continues the one at index."""
+    is_observed = samples[index]["score"] > 0
+    return bool(is_observed and _find_observed_sample(samples, index + 1) - index > MAX_GAP_FRAMES)
+
+
+@internal_kernel
 def _is_second_box(trajectories: Trajectories, index: int, other_index: int, frame: int) -> bool:
     """Return whether, around frame, road user index mostly lies on the longer-lived other_index."""
     user, other = trajectories.road_users[index], trajectories.road_users[other_index]
@@ -150,6 +165,13 @@ def find_vehicle_passages(trajectories: Trajectories) -> Rows:
                 if is_inside and _is_passage(samples, entry, index):
                     found.append((user_index, entry, index))
                 entry, is_inside = index, False
+            elif (
+                is_inside
+                and _precedes_outage(samples, index)
+                and _is_passage(samples, entry, index)
+            ):  # A period that ends in the outage counts it here.
+                found.append((user_index, entry, index))
+                entry, is_inside = index, False
     passages = np.empty(len(found), VEHICLE_PASSAGE)
     for index, (user_index, entry, last) in enumerate(found):
         user, passage = users[user_index], passages[index]
@@ -157,6 +179,7 @@ def find_vehicle_passages(trajectories: Trajectories) -> Rows:
         closest = _find_closest_sample(samples, entry, last)
         end = _find_completion(samples, closest, last)
         dated = _find_closest_sample(samples, max(entry, end - MAX_COMPLETION_FRAMES), end)
+        dated = _find_observed_sample(samples, dated)  # The archive may lack the other frames.
         passage["road_user"], passage["frame"] = user_index, user["first_frame"] + dated
         passage["sample"] = user["start"] + closest
         passage["entry_rad"] = _estimate_direction(samples, entry, 1)
@@ -205,7 +228,8 @@ def find_crossings(trajectories: Trajectories, lines: Rows) -> Rows:
                     )
                 if abs(previous_m := across_m) > _CROSSING_DISTANCE_M:
                     if side * across_m < 0 and is_on_line:
-                        frame = user["first_frame"] + max(crossing, index - MAX_COMPLETION_FRAMES)
+                        dated = max(crossing, index - MAX_COMPLETION_FRAMES)
+                        frame = user["first_frame"] + _find_observed_sample(samples, dated)
                         found.append((user_index, frame, user["start"] + crossing, line_index))
                     side = across_m
     crossings = np.empty(len(found), CROSSING)
@@ -254,8 +278,15 @@ def find_truncated_users(
     """
     is_truncated = np.zeros(len(trajectories.road_users), np.bool_)
     keys = lines["intersection"].copy()
-    for index, user in enumerate(trajectories.road_users):
-        if user["first_frame"] > start_frame + MAX_GAP_FRAMES:
+    users, intersection, occupied_frame = trajectories.road_users, -1, start_frame
+    for index, user in enumerate(users):
+        if user["intersection"] != intersection:  # The period may start in an outage.
+            intersection, occupied_frame = user["intersection"], start_frame + MAX_OUTAGE_FRAMES
+            for other in users[index:]:
+                if other["intersection"] != intersection:
+                    break
+                occupied_frame = min(occupied_frame, other["first_frame"])
+        if user["first_frame"] > occupied_frame + MAX_GAP_FRAMES:
             continue
         samples = trajectories.samples[user["start"] : user["start"] + user["frame_count"]]
         first_index = counted_frame - user["first_frame"]

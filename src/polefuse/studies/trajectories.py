@@ -42,6 +42,9 @@ _MIN_CONFIDENT_COUNT: Final = 3
 # A pedestrian may instead have this many objects with _MIN_SCORE_PERMILLE.
 _MIN_FAINT_COUNT: Final = 10
 MAX_GAP_FRAMES: Final = 30
+# A standing road user is also continued across a period without any object, such as an outage.
+MAX_OUTAGE_FRAMES: Final = 300
+_MAX_STANDING_SPEED_CM_S: Final = 100
 _MAX_OVERLAP_FRAMES: Final = 10
 # The error that is allowed in the position at which a fragment continues another.
 _LINK_DISTANCE_M: Final = 2.5
@@ -98,9 +101,30 @@ def _compute_link_cost(last: Any, first: Any, gap_s: float) -> float:
     return abs(step_m - chord_m) / (limit_m + _LINK_DRIFT_M_S * abs(gap_s))
 
 
+@internal_kernel
+def _is_standing(item: Any) -> bool:
+    return abs(complex(item["vx_cm_s"], item["vy_cm_s"])) < _MAX_STANDING_SPEED_CM_S
+
+
+@kernel
+def _is_outage(tracks: Tracks, intersection: int, start: int, stop: int) -> bool:
+    """Return whether under MAX_GAP_FRAMES frames from start to stop have any object."""
+    is_occupied = np.zeros(stop - start, np.bool_)
+    for track in range(len(tracks.intersections)):
+        if tracks.intersections[track] == intersection:
+            for row in range(tracks.offsets[track], tracks.offsets[track + 1]):
+                is_object = tracks.objects[row]["score_permille"] >= _MIN_SCORE_PERMILLE
+                if is_object and start <= tracks.frames[row] < stop:
+                    is_occupied[tracks.frames[row] - start] = True
+    return bool(is_occupied.sum() < MAX_GAP_FRAMES)
+
+
 @kernel
 def _list_links(tracks: Tracks, fragments: Rows) -> list[tuple[float, int, int]]:
-    """Return the cost, the earlier fragment and the later fragment of each plausible link."""
+    """Return the cost, the earlier fragment and the later fragment of each plausible link.
+
+    A link across an outage costs more than any other.
+    """
     links = []
     frames, start = tracks.frames, 0
     first_frames, last_frames = frames[fragments["first_row"]], frames[fragments["last_row"]]
@@ -112,15 +136,19 @@ def _list_links(tracks: Tracks, fragments: Rows) -> list[tuple[float, int, int]]
                 break
             gap = first_frames[later] - last_frames[earlier]
             if (
-                -_MAX_OVERLAP_FRAMES <= gap <= MAX_GAP_FRAMES
+                -_MAX_OVERLAP_FRAMES <= gap <= MAX_OUTAGE_FRAMES
                 and first_frames[later] > first_frames[earlier]
                 and last_frames[later] > last_frames[earlier]
             ):
                 last = tracks.objects[fragments[earlier]["last_row"]]
                 first = tracks.objects[fragments[later]["first_row"]]
-                cost = _compute_link_cost(last, first, gap * FRAME_PERIOD_S)
-                if cost < 1:
-                    links.append((cost, earlier, later))
+                is_long = gap > MAX_GAP_FRAMES
+                if is_long and not (_is_standing(last) and _is_standing(first)):
+                    continue
+                cost = _compute_link_cost(last, first, 0.0 if is_long else gap * FRAME_PERIOD_S)
+                key, frame = fragments[earlier]["intersection"], last_frames[earlier] + 1
+                if cost < 1 and (not is_long or _is_outage(tracks, key, frame, frame + gap - 1)):
+                    links.append((cost + is_long, earlier, later))
     return links
 
 
