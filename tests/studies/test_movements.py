@@ -100,6 +100,36 @@ def test_users_who_do_not_pass_or_cross_are_not_counted(tmp_path):
     assert list_passages(tmp_path, scene) == []
 
 
+def build_wide_turn(lane_m, radius_m, wait_s=0):
+    """Return a right turn from the west at 5 m/s, with a wait in its middle."""
+    angles_rad = np.radians(np.arange(90, -1, -5))
+    arc = -(lane_m + radius_m) * (1 + 1j) + radius_m * np.exp(1j * angles_rad)
+    points = np.array([-60 - 1j * lane_m, *arc[:10], *arc[9:], -lane_m - 60j])
+    steps_s = abs(np.diff(points)) / 5
+    times_s = np.append(0, np.cumsum(np.where(steps_s, steps_s, wait_s + 0.01)))
+    return list(zip(times_s, points.real, points.imag, strict=True))
+
+
+@pytest.mark.parametrize("wait_s", [0, 35, 70])
+@pytest.mark.parametrize(("lane_m", "radius_m"), [(9, 17), (9.4, 16.2), (10.8, 17), (10, 30)])
+def test_wide_right_turn_is_counted_once(tmp_path, lane_m, radius_m, wait_s):
+    (scene := Scene()).add_user(START, build_wide_turn(lane_m, radius_m, wait_s))
+    assert list_passages(tmp_path, scene, 3) == [("west", "right", "car")]
+
+
+def test_only_turns_between_the_legs_count_outside_the_intersection(tmp_path):
+    scene = Scene()
+    scene.add_user(START, [(0, -50, -6), (4, -24, -6), (6, -21, 0), (8, -24, 6), (12, -50, 6)])
+    scene.add_user(START, [(0, -50, 24), (10, 50, 24)])  # a parallel street
+    scene.add_user(START, [(0, 50, 2), (4, 27, 2), (5, 25, 5), (12, 25, 45)])  # into a driveway
+    scene.add_user(START, [(0, 25, -45), (7, 25, -5), (8, 27, -2), (12, 50, -2)])  # out of one
+    scene.add_user(START + 50, [(0, -16, -22), (23, 16, -22)], "pedestrian")
+    assert list_passages(tmp_path, scene) == [
+        ("west", "u_turn", "car"),
+        ("south", "crosswalk", "pedestrian"),
+    ]
+
+
 def test_map_names_the_legs_and_locates_the_crosswalks(tmp_path):
     features = [
         *build_south_approach(name="Wharf Road"),

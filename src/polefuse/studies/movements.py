@@ -35,8 +35,8 @@ Maps = Mapping[int, IntersectionMap]  # by intersection ID
 NO_MAP: Final = IntersectionMap()
 _SIDE_NAMES: Final = ("east", "north", "west", "south")
 _MAX_APPROACH_SKEW_DEG: Final = 30
-# Without a map, a crosswalk may lie anywhere from 4 to 20 m along each leg.
-_CROSSWALK_DISTANCE_M, _CROSSWALK_HALF_WIDTH_M = 12.0, 8.0
+# Without a map, a crosswalk may lie anywhere from 4 to 30 m along each leg.
+_CROSSWALK_DISTANCE_M, _CROSSWALK_HALF_WIDTH_M = 17.0, 13.0
 _CROSSWALK_MARGIN_M: Final = 2.0
 # A crosswalk is at most this many times as wide as its street. Below that, the traffic decides.
 _MAX_WIDTH_RATIO: Final = 3.0

@@ -31,6 +31,10 @@ COUNTING_LINE: Final = np.dtype(
 MAX_COMPLETION_FRAMES: Final = 60
 _INNER_RADIUS_M: Final = 20.0
 _OUTER_RADIUS_M: Final = 26.0
+# A turn in a slip lane or at a wide median stays outside _INNER_RADIUS_M. It counts if both of its
+# streets lead into that circle, and it crosses this one.
+_WIDE_OUTER_RADIUS_M: Final = 38.0
+_MAX_WIDE_TURN_COSINE: Final = math.cos(math.radians(45))
 # A trajectory that starts or ends inside _OUTER_RADIUS_M must show this much of the passage.
 _MIN_APPROACH_M, _MIN_DEPARTURE_M, _CENTRE_RADIUS_M = 2.0, 6.0, 7.0
 _MIN_TRAVEL_M: Final = 12.0
@@ -114,6 +118,32 @@ def _is_passage(samples: Rows, entry: int, last: int) -> bool:
 
 
 @internal_kernel
+def _measure_offset(sample: Any, direction_rad: float) -> float:
+    """Return the distance from the centre of the line through sample."""
+    sine, cosine = math.sin(direction_rad), math.cos(direction_rad)
+    return float(abs(sample["x_m"] * sine - sample["y_m"] * cosine))
+
+
+@internal_kernel
+def _is_counted(samples: Rows, entry: int, last: int, is_wide: bool) -> bool:
+    """Return whether the samples from entry to last are a passage or, with is_wide, a wide turn."""
+    if last - entry < 2:
+        return False
+    is_inside = _get_radius(samples[_find_closest_sample(samples, entry, last)]) < _INNER_RADIUS_M
+    if is_inside == is_wide or not _is_passage(samples, entry, last):
+        return False
+    entry_rad, exit_rad = (
+        _estimate_direction(samples, entry, 1),
+        _estimate_direction(samples, last, -1),
+    )
+    offset_m = max(
+        _measure_offset(samples[entry], entry_rad), _measure_offset(samples[last], exit_rad)
+    )
+    is_turn = math.cos(exit_rad - entry_rad) < _MAX_WIDE_TURN_COSINE
+    return is_inside or (is_turn and offset_m < _INNER_RADIUS_M)
+
+
+@internal_kernel
 def _find_observed_sample(samples: Rows, index: int) -> int:
     """Return the first sample from index on that is not interpolated."""
     while index < len(samples) - 1 and samples[index]["score"] == 0:
@@ -157,21 +187,18 @@ def find_vehicle_passages(trajectories: Trajectories) -> Rows:
         if user["class_index"] == PEDESTRIAN:
             continue
         samples = trajectories.samples[user["start"] : user["start"] + user["frame_count"]]
-        entry, is_inside = 0, False
-        for index in range(len(samples)):
-            radius_m = _get_radius(samples[index])
-            is_inside |= radius_m < _INNER_RADIUS_M
-            if radius_m > _OUTER_RADIUS_M or index == len(samples) - 1:
-                if is_inside and _is_passage(samples, entry, index):
-                    found.append((user_index, entry, index))
-                entry, is_inside = index, False
-            elif (
-                is_inside
-                and _precedes_outage(samples, index)
-                and _is_passage(samples, entry, index)
-            ):  # A period that ends in the outage counts it here.
-                found.append((user_index, entry, index))
-                entry, is_inside = index, False
+        for outer_radius_m in (_OUTER_RADIUS_M, _WIDE_OUTER_RADIUS_M):
+            entry, is_wide = 0, outer_radius_m == _WIDE_OUTER_RADIUS_M
+            for index in range(len(samples)):
+                has_ended = (
+                    _get_radius(samples[index]) > outer_radius_m or index == len(samples) - 1
+                )
+                # A period that ends in an outage counts a passage there.
+                if has_ended or _precedes_outage(samples, index):
+                    is_counted = _is_counted(samples, entry, index, is_wide)
+                    if is_counted:
+                        found.append((user_index, entry, index))
+                    entry = index if has_ended or is_counted else entry
     passages = np.empty(len(found), VEHICLE_PASSAGE)
     for index, (user_index, entry, last) in enumerate(found):
         user, passage = users[user_index], passages[index]
@@ -246,7 +273,9 @@ def _leaves_without_approach(samples: Rows, first_index: int, has_ended: bool) -
     has_ended says that samples end before their period does.
     """
     last, is_moving = 0, False
-    while last < len(samples) - 1 and _get_radius(samples[last]) <= _OUTER_RADIUS_M:
+    is_wide = _get_radius(samples[0]) >= _INNER_RADIUS_M
+    outer_radius_m = _WIDE_OUTER_RADIUS_M if is_wide else _OUTER_RADIUS_M
+    while last < len(samples) - 1 and _get_radius(samples[last]) <= outer_radius_m:
         last += 1
         is_moving |= last >= first_index and _is_departing(samples[last], 0.0)
     closest = samples[_find_closest_sample(samples, 0, last)]
