@@ -82,3 +82,54 @@ def test_poll_asks_more_nodes_only_while_all_fail(monkeypatch, answer_count, siz
 
     groups = run_in_large_site(monkeypatch, ConfigurationSynchronizer.poll_nodes, answer_request)
     assert [*map(len, groups)] == sizes
+
+
+def poll_site(answering_ids, untrusted_ids, needs_quorum, poll_count=1):
+    """Return the synchronizer of node 0 of six, and the nodes that answered before it returned.
+
+    Node 1, which is in its zone, answers first.
+    """
+    site, answered_ids = replace(SITE, nodes=tuple(build_nodes(6))), []
+    configuration = Mock(site=site, vote_weights=dict.fromkeys(site.nodes, 1))
+    configuration.access.revision = 7
+
+    async def run():
+        context = Mock(node=site.nodes[0])
+        synchronizer = ConfigurationSynchronizer(context, Mock(), Mock(), lambda: configuration)
+        await synchronizer._session.close()
+
+        async def fetch_document(node, *_):
+            for _ in range(10 * node.id):
+                await asyncio.sleep(0)
+            synchronizer._untrusted_ids.update({node.id} & {*untrusted_ids})
+            answered_ids.extend({node.id} & {*answering_ids})
+            return 304 if node.id in answering_ids else 503, b""
+
+        synchronizer._fetch_document = fetch_document
+        await synchronizer.poll_nodes(needs_quorum)
+        first_ids = [*answered_ids]
+        for _ in range(poll_count - 1):
+            await asyncio.gather(*synchronizer._requests)
+            await synchronizer.poll_nodes()
+        return synchronizer, first_ids
+
+    return asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("answering_ids", "expected_ids"),
+    [((1, 2, 3, 4, 5), [1, 2, 3]), ((1, 4, 5), [1, 4, 5]), ((1,), [1])],
+)
+def test_starting_node_waits_for_a_quorum_if_there_is_one(answering_ids, expected_ids):
+    synchronizer, answered_ids = poll_site(answering_ids, (), needs_quorum=True)
+    assert answered_ids == expected_ids and not synchronizer._has_missed_authority
+
+
+@pytest.mark.parametrize(("needs_quorum", "poll_count"), [(True, 1), (True, 5), (False, 2)])
+@pytest.mark.parametrize(("answering_ids", "is_stopped"), [((1,), True), ((1, 2, 3), False)])
+def test_only_a_quorum_serves_beside_an_unknown_authority(
+    answering_ids, is_stopped, needs_quorum, poll_count
+):
+    untrusted_ids = {*range(1, 6)} - {*answering_ids}
+    synchronizer, _ = poll_site(answering_ids, untrusted_ids, needs_quorum, poll_count)
+    assert synchronizer._has_missed_authority == is_stopped

@@ -193,15 +193,18 @@ class ConfigurationSynchronizer:
             await asyncio.sleep(_POLL_INTERVAL_S)
             await self.poll_nodes()
 
-    async def poll_nodes(self) -> None:
+    async def poll_nodes(self, needs_quorum: bool = False) -> None:
         """Ask several nodes, and more while all fail. Return when one has answered.
 
-        If none does and one has an unknown authority, the site may have replaced all credentials.
+        With needs_quorum, continue until a quorum has, since nodes that were down together have all
+        missed the same changes. If none is found and a node has an unknown authority, the site may
+        have replaced all credentials.
         """
-        self._untrusted_ids.clear()
-        has_answer = await self._poll_until_answer()
+        # An answer can end a poll before another node's handshake has failed.
         is_suspected = self._has_missed_authority or bool(self._untrusted_ids)
-        has_missed_authority = is_suspected and not has_answer
+        self._untrusted_ids.clear()
+        has_answer = await self._poll_until_answer(needs_quorum or is_suspected)
+        has_missed_authority = (is_suspected or bool(self._untrusted_ids)) and not has_answer
         if has_missed_authority != self._has_missed_authority:
             self._has_missed_authority = has_missed_authority
             self._publish_revision()
@@ -211,16 +214,26 @@ class ConfigurationSynchronizer:
                     "peer_authority_unknown", peers=sorted(self._untrusted_ids), remedy=remedy
                 )
 
-    async def _poll_until_answer(self) -> bool:
+    async def _poll_until_answer(self, needs_quorum: bool) -> bool:
         remaining, count = self._list_peers(), _NODES_PER_POLL
         random.shuffle(remaining)
+        configuration, answered = self._get_configuration(), [self._context.node]
+        weights = configuration.vote_weights
+        if needs_quorum:
+            remaining.sort(key=lambda node: node not in weights)
+            count += len(weights) // 2
         while remaining:
             nodes, remaining = remaining[:count], remaining[count:]
             count *= _POLL_GROWTH_FACTOR
-            requests = [self._start_request(self._poll_node(node)) for node in nodes]
-            for request in asyncio.as_completed(requests):
-                if await request:
-                    return True
+            requests = {self._start_request(self._poll_node(node)): node for node in nodes}
+            while requests:
+                finished, _ = await asyncio.wait(requests, return_when=asyncio.FIRST_COMPLETED)
+                for request in finished:
+                    node = requests.pop(request)
+                    if request.result():
+                        answered.append(node)
+                        if not needs_quorum or is_quorum(weights, answered):
+                            return True
         return False
 
     async def recover_vote(self) -> None:

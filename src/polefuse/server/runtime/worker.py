@@ -153,7 +153,7 @@ class _Worker:
         port = 0 if is_host_shared else node.get_peer_datagram_port(self._links.local.worker)
         await self._links.start_server(listeners.peers, port, self._serve_segment)
         # The configuration on disk may predate a revocation, so nothing is served before this.
-        await self._synchronizer.poll_nodes()
+        await self._synchronizer.poll_nodes(needs_quorum=True)
         self._outdated_check_count = _MAX_OUTDATED_CHECKS
         self._check_access_revision()
         maps = MapSynchronizer(
