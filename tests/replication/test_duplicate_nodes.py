@@ -1,13 +1,17 @@
 """A second process of node 0 runs beside node 2, and a partition separates both from the others."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.consensus.voters import FENCED_WEIGHT, UNFENCED_WEIGHT
+from polefuse.replication.recovery.foreign_service import ForeignService
 from polefuse.simulation.schedules.checkers import check_agreement
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.node import NodeProcess, ObservedDisk
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
+from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.requests import LossRecord
 from tests.support.known_issues import mark_known_issue
 from tests.support.replication.acceptor import FRAME, ScriptedGroup
@@ -84,3 +88,19 @@ def test_running_replica_is_fenced_once_another_disk_is_confirmed_in_its_place()
     assert group.request_vote(FRAME + 20) == UNFENCED_WEIGHT
     group.send_heartbeat(1, losses=LossRecord([], [(FRAME + 21, 0)]))
     assert group.request_vote(FRAME + 40) == FENCED_WEIGHT
+
+
+@pytest.mark.parametrize(
+    ("poles", "pole_count", "age_frames", "is_admitted"),
+    [((4, 5), 8, 0, False), ((4,), 1, 0, False), ((4,), 8, 0, True), ((4, 5), 8, 201, True)],
+)
+def test_two_poles_with_recent_grants_contradict_a_new_process(
+    poles, pole_count, age_frames, is_admitted
+):
+    service, summary = ForeignService(), Mock(known_bounds=[0, FRAME], fence_frame=MAX_FRAME)
+    for pole in poles:
+        service.observe_hello(pole, FRAME + 50, True, pole_count)
+    frame = FRAME + 50 + age_frames
+    assert service.admit_heartbeat(0, summary, [0, FRAME], frame) == is_admitted
+    assert service.admit_heartbeat(0, summary, [0, FRAME + 40], frame)
+    assert not service.ignored_nodes

@@ -20,6 +20,7 @@ from polefuse.replication.limits import (
 from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.membership.epochs import get_stored_outage
 from polefuse.replication.queries import ReplicaQueries
+from polefuse.replication.recovery.foreign_service import ForeignService
 from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.requests import (
     DeleteHistory,
@@ -72,6 +73,7 @@ class Replica(ReplicaQueries):
             build_outage,
         )
         self._foreign_nodes: set[int] = set()  # whose latest message was of another history
+        self._foreign_service = ForeignService()
         self._is_loaded = False
         self._early_permit = Permit()
         # Periodic work runs with a vote or a decision from _early_tick_ns, or else at _tick_ns.
@@ -106,6 +108,11 @@ class Replica(ReplicaQueries):
         history_ids = messages.decode_history_id(payload), self._membership.epochs.history_id
         if history_ids[0] != history_ids[1] and NO_HISTORY not in history_ids:
             self._foreign_nodes.add(node)
+        elif node in self._foreign_service.ignored_nodes:
+            for message in received:
+                if isinstance(message, messages.Heartbeat):
+                    self._receive_heartbeat(node, message)
+            self._finish_input()
         elif self._is_loaded:
             self._foreign_nodes.discard(node)
             self._membership.record_message(node)
@@ -197,6 +204,10 @@ class Replica(ReplicaQueries):
     def may_clock_be_behind(self, now: Instant) -> bool:
         """Return whether clock_offset_ns may lack a suspension of this machine."""
         return self._timeline.clock.may_be_behind(now)
+
+    def observe_hello(self, pole: int, frame: int, is_uploading: bool, pole_count: int) -> None:
+        """State whether pole, one of pole_count, was spending grants in frame."""
+        self._foreign_service.observe_hello(pole, frame, is_uploading, pole_count)
 
     def expect_close(
         self,
@@ -360,6 +371,9 @@ class Replica(ReplicaQueries):
 
     def _receive_heartbeat(self, node: int, message: messages.Heartbeat) -> None:
         if self._membership.is_heartbeat_obsolete(node, message):
+            return
+        known_bounds, frame = self._learner.known.bounds, self._timeline.get_current_frame()
+        if not self._foreign_service.admit_heartbeat(node, message.summary, known_bounds, frame):
             return
         previous = self._membership.peers.get(node)
         if previous is None or previous.summary.incarnation != message.summary.incarnation:

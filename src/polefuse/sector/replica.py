@@ -83,6 +83,7 @@ class SectorReplica(SectorQueries):
             for hello, monotonic_ns in self._ingest.list_verified_hellos(datagrams):
                 pole_count = len(self._sessions.by_pole)
                 self._replica.observe_pole_clock(hello.pole, hello.frame, monotonic_ns, pole_count)
+                self._replica.observe_hello(hello.pole, hello.frame, hello.is_uploading, pole_count)
 
     def receive_message(self, now: Instant, node: int, payload: bytes) -> None:
         """Handle a PeerMessage from node. A malformed payload is dropped."""
@@ -353,6 +354,9 @@ class SectorReplica(SectorQueries):
         self._downlink.repeat_replies()
         ingest.process_datagrams(time_ns, self.clock_offset_ns)
         if hellos := ingest.take_direct_hellos():
+            pole_count = len(self._sessions.by_pole)
+            for hello in hellos:
+                self._replica.observe_hello(hello.pole, hello.frame, hello.is_uploading, pole_count)
             self._plans.receivers.observe_hellos(
                 self.identity.node, layout.get_frame(time_ns), hellos
             )
