@@ -20,7 +20,7 @@ Call the original A and the second process B. Both are node 0.
 
 Let B be a block-level image of A, host directory included, and let a partition separate {A, 1} from {B, 2}.
 Node 2 sees node 1 fall silent, and node 0 restart with its own disk. It receives the same bytes if node 1 has died and node 0 has really restarted. The guarantees require it to serve in that run, as after a power failure that one server does not survive.
-Nodes A and 1 see only that node 2 is gone, which is a single fault, so they must serve too. The poles are no arbiter: each may reach only one side, or none.
+Nodes A and 1 see only that node 2 is gone, which is a single fault, so they must serve too. The poles decide it only [where they reach both sides](#the-poles-where-they-reach-both-sides).
 
 So either every restart waits for both peers, or this case forks. The first would turn any restart during another node's repair into a stop that needs an operator, and was not taken.
 The fork is reported when A reaches node 2 again, if node 2's worker has run throughout. The report says "may", because node 2 does not know whether the other side served, and no outcomes are compared.
@@ -47,6 +47,26 @@ A hypervisor that restarts a seemingly dead machine keeps its address, MAC addre
 | A lease from a fourth party, or fencing by the hypervisor. Not built. | It works, since it changes the assumption. The site has no such party, and it would be one more thing to fail. |
 
 The first attempt trades a fault that needs an image, a partition and a start of that image for a stop after every power failure that kills one server. It was not kept.
+
+### The poles, where they reach both sides
+
+The argument above needs poles that reach only one pair. We had left it at "the poles are no arbiter", but a partition between two buildings usually leaves the radio intact. And no new message is needed:
+a pole sends its hellos to all three replicas in turn, and each says whether it is spending grants. In run 2 the grants end 1.1 s after the last decision. In run 3 they continue.
+
+Node 2 now ignores a process that has decided nothing above its fence, while the latest hellos of two poles report grants that neither of them can explain. Ignoring a peer is a partition, so it is safe.
+
+| Option | Why not, or why |
+|---|---|
+| Let B wait for the poles | B may have another address, so no pole reaches it. Node 2 always has its own. |
+| Wait for a hello that rules out the other side | Without poles, two nodes would never resume. |
+| One pole's word | A stolen pole could then stop a sector whenever one node is down and another restarts. |
+| A machine identity in the host record | The DMI UUID needs root, and `/etc/machine-id` is part of the image. A MAC address changes whenever a container restarts, which would cost run 2, and stays when a hypervisor restarts a machine that only seems dead. |
+| **Two poles' latest hellos, for 20 s** | Chosen. |
+
+**Cost.** One dictionary update per hello. If node 2 was cut off, the other two then fail, and one returns with an older disk, service waits for the poles' next hellos, about 1.5 s. If the poles have failed too, it waits up to 20 s.
+
+**What remains.** Poles that do not reach node 2, and an image that serves before two of them have reported: 1.8 s after the partition plus their hellos, which reach one replica every 6 to 15 s each.
+`tests/sector/test_duplicate_images.py` forks without the rule, with real pole agents. `across_a_partition` has no poles, and still fails.
 
 ## Options that lost
 

@@ -59,7 +59,7 @@ The fix is a proof of the address in the next hello. Its three reserved bytes co
 ## A node that was off during a restore with new credentials
 
 It served its old results to old tokens although it reached the restored nodes, because their certificates failed its check, and that counted as no answer.
-It now stops serving if no peer answers and one presents an unknown authority. An impostor at a failed peer's address can cause that too, but then only stops the reads of a node that has no quorum.
+It now stops serving if [no quorum](bug-stale-nodes-vouch-for-each-other.md) answers and one peer presents an unknown authority. An impostor at a failed peer's address can cause that too, but then only stops the reads of a node that has no quorum.
 
 Its test first demanded 503 from the first request, and once got 200 on a starved host. The probable cause is the connection timeout of 1 s, after which a slow peer counts as a failed one.
 The node's log was gone, so that is unproven. The test now demands 503 once the node has logged the unknown authority.

@@ -1,7 +1,7 @@
 """Archives one shard, a minute at a time.
 
-The files of a minute are a function of the saved frames around it and of the earlier files, and a
-write only adds frames. So any process can repeat any minute, and the only state is the archive.
+The files of a minute are a function of the saved frames around it, the earlier files and the
+map, and a write only adds frames. So any process can repeat any minute, and needs no other state.
 """
 
 import contextlib

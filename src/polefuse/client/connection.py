@@ -37,7 +37,7 @@ _FINAL_STATUSES: Final = (
 
 
 class HistoryGap(msgspec.Struct, frozen=True):
-    """The frames from first_frame to before stop_frame, which a replica will never serve."""
+    """The frames from first_frame to before stop_frame, of which a replica has no outcomes."""
 
     reason: Literal["before_start", "expired", "lost"]
     first_frame: int

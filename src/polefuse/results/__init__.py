@@ -39,7 +39,7 @@ In Python, `polefuse.results.row_records.parse_record` turns a record without it
 With `Accept: application/vnd.polefuse.outcomes.v1`, a sector's `history` is sent as stored: per
 frame a `u32` size, an `i64` frame and the stored outcome. Read it with
 `row_stream.iterate_outcomes` and `rendering.render_results`. If `history` starts at a frame that
-the replica will never serve, the error's body has a `gap`, with its `reason` (`before_start`,
+is lost or not retained, the error's body has a `gap`, with its `reason` (`before_start`,
 `expired` or `lost`), its `first_frame`, and the `stop_frame` at which to continue.
 
 A sector's live stream can carry these records too, at a third of the size of its rows. List both

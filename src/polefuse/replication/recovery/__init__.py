@@ -17,6 +17,9 @@ After a power failure of the whole group, two nodes therefore resume service, an
 decided when the third returns. Until then its frames read as unavailable. That takes one round and
 one record, however long the gap was.
 
+A replica ignores a restarted peer while the poles spend grants that neither of them knows, since
+that peer may be an image of a node that is still serving; see foreign_service.py.
+
 A returning replica resumes its live stream at the current frame, and leaves the frames that it
 missed to the history copy.
 

@@ -69,7 +69,7 @@ def _build_read_error(
 
 
 def _build_history_error(driver: SectorDriver, answer: ReadAnswer, frame: int) -> ApiError:
-    """Return the error for frame. It has a gap if this replica will never serve that frame."""
+    """Return the error for frame. It has a gap if waiting for that frame is of no use."""
     stop_frame = answer.stop_frame
     if answer.status is ReadStatus.EXPIRED:
         stop_frame = max(driver.get_replication_status().first_retained_frame, frame + 1)
