@@ -9,3 +9,9 @@
 **Test.** `tests/archive/test_sector_paths.py`, on an archive that 01a55688 wrote.
 
 **Cost.** Such an archive takes up to three look-ups more per file. Where 36e8ef54 has already written periods a second time, the commands prefer the older files, but a glob still matches both.
+
+## Can an older release damage a continued archive?
+
+A tester model noticed that `archive.json` keeps its old version, so nothing stops an older archiver after a rollback. We let 01a55688 and 3e5e9179 each take turns with the present archiver on real nodes, so that the old one merged the new one's minutes into a quarter hour and a day.
+The present `counts` and `conflicts` gave the same output as on an archive that only the present archiver wrote, and the old commands gave the same figures. The later formats only add tables and columns, which a query derives where they are missing.
+So the version stays: raising it would lock out every older `counts` and `studies`, and protect nothing but their own known bugs.

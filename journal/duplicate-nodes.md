@@ -63,10 +63,10 @@ Node 2 now ignores a process that has decided nothing above its fence, while the
 | A machine identity in the host record | The DMI UUID needs root, and `/etc/machine-id` is part of the image. A MAC address changes whenever a container restarts, which would cost run 2, and stays when a hypervisor restarts a machine that only seems dead. |
 | **Two poles' latest hellos, for 20 s** | Chosen. |
 
-**Cost.** One dictionary update per hello. If node 2 was cut off, the other two then fail, and one returns with an older disk, service waits for the poles' next hellos, about 1.5 s. If the poles have failed too, it waits up to 20 s.
+**Cost.** One dictionary update per hello. If node 2 was cut off, the other two then fail, and one returns with an older disk, service waits until all poles but one have sent it another hello. That takes about 3 s without loss, and at most 20 s.
 
 **What remains.** Poles that do not reach node 2, and an image that serves before two of them have reported: 1.8 s after the partition plus their hellos, which reach one replica every 6 to 15 s each.
-`tests/sector/test_duplicate_images.py` forks without the rule, with real pole agents. `across_a_partition` has no poles, and still fails.
+On real nodes with a copy of the ext4 image, 16 of 50 frames had two outcomes before, and none after. `tests/sector/test_duplicate_images.py` forks without the rule, with real pole agents. `across_a_partition` has no poles, and still fails.
 
 ## Options that lost
 

@@ -8,13 +8,14 @@ import pytest
 from polefuse.results.rendering import render_results
 from tests.support.client.removed_intersections import replay_until_removal
 from tests.support.client.replay import RESULTS, open_site
-from tests.support.replication.planted_faults import allow_one_confirmer
+from tests.support.replication.planted_faults import allow_one_confirmer, disregard_hellos
 from tests.support.sector_cluster import Cluster, list_overruns, start_cluster
 
 
 @pytest.fixture(autouse=True)
 def _allow_one_confirmer(monkeypatch):
     allow_one_confirmer(monkeypatch)
+    disregard_hellos(monkeypatch)
 
 
 def isolate_node(cluster, node):

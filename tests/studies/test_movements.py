@@ -123,11 +123,21 @@ def test_only_turns_between_the_legs_count_outside_the_intersection(tmp_path):
     scene.add_user(START, [(0, -50, 24), (10, 50, 24)])  # a parallel street
     scene.add_user(START, [(0, 50, 2), (4, 27, 2), (5, 25, 5), (12, 25, 45)])  # into a driveway
     scene.add_user(START, [(0, 25, -45), (7, 25, -5), (8, 27, -2), (12, 50, -2)])  # out of one
-    scene.add_user(START + 50, [(0, -16, -22), (23, 16, -22)], "pedestrian")
-    assert list_passages(tmp_path, scene) == [
-        ("west", "u_turn", "car"),
-        ("south", "crosswalk", "pedestrian"),
-    ]
+    assert list_passages(tmp_path, scene) == [("west", "u_turn", "car")]
+
+
+@pytest.mark.parametrize("turn_deg", [0, 20])
+@pytest.mark.parametrize(("lane_m", "expected_legs"), [(5, []), (11, ["south"])])
+def test_distant_crossing_counts_only_beside_a_wide_street(
+    tmp_path, lane_m, expected_legs, turn_deg
+):
+    scene = Scene()
+    scene.add_user(START, [(0, -50, -lane_m), (10, 50, -lane_m)], turn_deg=turn_deg)
+    for side_deg in (0, 90):
+        waypoints = [(0, -16, -22), (23, 16, -22)]
+        scene.add_user(START + 150, waypoints, "pedestrian", turn_deg=turn_deg + side_deg)
+    passages = list_passages(tmp_path, scene)
+    assert [leg for leg, movement, _ in passages if movement == "crosswalk"] == expected_legs
 
 
 def test_map_names_the_legs_and_locates_the_crosswalks(tmp_path):

@@ -28,6 +28,7 @@ from polefuse.studies.passages import (
     find_crossings,
     find_truncated_users,
     find_vehicle_passages,
+    measure_lane_offsets,
 )
 from polefuse.studies.trajectories import Trajectories
 
@@ -35,8 +36,9 @@ Maps = Mapping[int, IntersectionMap]  # by intersection ID
 NO_MAP: Final = IntersectionMap()
 _SIDE_NAMES: Final = ("east", "north", "west", "south")
 _MAX_APPROACH_SKEW_DEG: Final = 30
-# Without a map, a crosswalk may lie anywhere from 4 to 30 m along each leg.
-_CROSSWALK_DISTANCE_M, _CROSSWALK_HALF_WIDTH_M = 17.0, 13.0
+# Without a map, a crosswalk may lie anywhere from 4 to 20 m along each leg, or up to the setback
+# beyond the outermost lane of a wide cross street. Those who cross further out are mid-block.
+_MIN_CROSSWALK_DISTANCE_M, _MAX_CROSSWALK_DISTANCE_M, _MAX_SETBACK_M = 4.0, 20.0, 13.0
 _CROSSWALK_MARGIN_M: Final = 2.0
 # A crosswalk is at most this many times as wide as its street. Below that, the traffic decides.
 _MAX_WIDTH_RATIO: Final = 3.0
@@ -130,19 +132,20 @@ def _locate_middle(
 def _list_crosswalks(trajectories: Trajectories, maps: Maps) -> tuple[list[str], Any]:
     """Return the names and the counting lines. Without a map, they follow the traffic's grid."""
     intersections, names, lines = np.unique(trajectories.road_users["intersection"]), [], []
-    for key, grid_rad in zip(
-        intersections.tolist(), estimate_grid_angles(trajectories, intersections), strict=True
-    ):
+    grids_rad = estimate_grid_angles(trajectories, intersections)
+    offsets_m = measure_lane_offsets(trajectories, intersections, grids_rad)
+    limits_m = np.maximum(offsets_m + _MAX_SETBACK_M, _MAX_CROSSWALK_DISTANCE_M)
+    for key, grid_rad, limit_m in zip(intersections.tolist(), grids_rad, limits_m, strict=True):
         crosswalks = maps.get(key, NO_MAP).crosswalks
         for crosswalk in crosswalks:
             names.append(crosswalk.name)
             lines.append((key, *_locate_middle(crosswalk, trajectories, key)))
         for index, name in enumerate(() if crosswalks else _SIDE_NAMES):
-            centre = cmath.rect(_CROSSWALK_DISTANCE_M, grid_rad + index * math.pi / 2)
+            half_length_m = (limit_m[1 - index % 2] - _MIN_CROSSWALK_DISTANCE_M) / 2
+            distance_m = _MIN_CROSSWALK_DISTANCE_M + half_length_m
+            centre = cmath.rect(distance_m, grid_rad + index * math.pi / 2)
             names.append(name)
-            lines.append(
-                (key, centre.real, centre.imag, cmath.phase(centre), _CROSSWALK_HALF_WIDTH_M)
-            )
+            lines.append((key, centre.real, centre.imag, cmath.phase(centre), half_length_m))
     return names, np.array(lines, COUNTING_LINE)
 
 

@@ -4,13 +4,14 @@ Periods that include the start of a passage agree on its frame. find_truncated_u
 period starts too late for that.
 """
 
+import cmath
 import math
 from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import PEDESTRIAN
+from polefuse.constants import CYCLIST, PEDESTRIAN
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.row_types import Rows
 from polefuse.studies.trajectories import MAX_GAP_FRAMES, MAX_OUTAGE_FRAMES, Trajectories
@@ -41,6 +42,7 @@ _MIN_TRAVEL_M: Final = 12.0
 _DIRECTION_FRAMES: Final = 5
 _MIN_DIRECTION_SPEED_M_S: Final = 1.0
 _CHORD_M, _CONFIRMING_COSINE = 4.0, math.cos(math.radians(45))
+_MIN_LANE_SPEED_M_S, _MIN_LANE_COSINE = 3.0, math.cos(math.radians(10))
 _DUPLICATE_FRAMES: Final = 30
 # A pedestrian has crossed once they have been this far from the line on both sides.
 _CROSSING_DISTANCE_M: Final = 2.5
@@ -342,3 +344,24 @@ def estimate_grid_angles(trajectories: Trajectories, intersections: Rows) -> Row
             if square > _MIN_DIRECTION_SPEED_M_S**2 and _get_radius(sample) > _INNER_RADIUS_M:
                 sums[row] += (velocity * velocity) * (velocity * velocity) / square**2
     return np.angle(sums) / 4
+
+
+@kernel
+def measure_lane_offsets(trajectories: Trajectories, intersections: Rows, grids_rad: Rows) -> Rows:
+    """Return how far from the first and the second axis of each grid its outermost lane runs."""
+    offsets_m = np.zeros((len(intersections), 2))
+    for user in trajectories.road_users:
+        if user["class_index"] in (PEDESTRIAN, CYCLIST):
+            continue
+        row = np.searchsorted(intersections, user["intersection"])
+        rotation = cmath.rect(1.0, -grids_rad[row])
+        for sample in trajectories.samples[user["start"] : user["start"] + user["frame_count"] : 5]:
+            velocity = complex(sample["vx_m_s"], sample["vy_m_s"]) * rotation
+            position = complex(sample["x_m"], sample["y_m"]) * rotation
+            axis = int(abs(velocity.imag) > abs(velocity.real))
+            offset_m = abs(position.real if axis else position.imag)
+            speed_m_s = abs(velocity.imag if axis else velocity.real)
+            is_in_lane = speed_m_s > max(_MIN_LANE_SPEED_M_S, _MIN_LANE_COSINE * abs(velocity))
+            if is_in_lane and abs(position) > _OUTER_RADIUS_M and offset_m < _INNER_RADIUS_M:
+                offsets_m[row, axis] = max(offsets_m[row, axis], offset_m)
+    return offsets_m

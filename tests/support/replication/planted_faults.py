@@ -23,6 +23,7 @@ from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.membership.reconfiguration import Reconfigurer
 from polefuse.replication.recovery.disk_losses import DiskLosses
 from polefuse.replication.recovery.fence import Fence
+from polefuse.replication.recovery.foreign_service import ForeignService
 from polefuse.simulation.schedules.node import NodeProcess
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule, generate_schedule
 from polefuse.storage.history_files import HistoryFiles
@@ -50,6 +51,11 @@ def disable_witnesses(monkeypatch):
 def allow_one_confirmer(monkeypatch):
     """Let an empty disk vote beside one peer, as one that was rolled back without a trace does."""
     monkeypatch.setattr(DiskLosses, "_has_vote", False)
+
+
+def disregard_hellos(monkeypatch):
+    """Admit a rolled-back peer at once, as a replica does that no pole reaches."""
+    monkeypatch.setattr(ForeignService, "observe_hello", lambda *_: None)
 
 
 class PlantedFault(NamedTuple):
