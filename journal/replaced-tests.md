@@ -216,7 +216,6 @@ Window grants now last three frames longer, which issue 38 asks for: see [stalle
 | `test_long_overdue_owner_precedes_a_standby` | Short timers now always precede fusions. `test_fusions_run_by_rank_whatever_their_deadlines` tests the new order. |
 | `test_worker_load.py` and `SharedWorkers` | They drive the controller's new interface. The model's costs are the same, and a fusion's further steps each cost one more input. |
 
-
 ## Calibration's schedule
 
 | Before | Now |
@@ -361,3 +360,9 @@ The schedules' checker now allows `NOT_YET` for a frame that a saturated worker 
 
 - `test_car_in_a_lane_that_only_the_neighbour_sees_is_published` passes, as a case of `test_parallel_lane_that_only_the_neighbour_sees_is_no_survey_error`, which also limits false cars. Sparse traffic is a new expected failure.
 - `test_cameras_that_report_the_near_corner_of_long_vehicles_place_them_right` moved to `fusion/test_near_sides.py`, and `test_hidden_vehicles.py` to `sector/`, with the same assertions.
+
+## Restores and duplicates
+
+- `test_addition_after_a_restore_gets_no_forgotten_ids` moved to `config/test_pole_ids.py` for poles and intersections. Its demand for a new sector ID became the expected failure `keeps_its_port`, which shows the effect of a reused one.
+- `hide_a_later_map` became `test_node_changes_before_a_restore_hide_no_later_setting`, whose node changes are real revisions. `only_the_third_disk` moved unchanged to `replication/test_proofs.py`.
+- `sector/test_forgotten_epochs.py` needs two members that serve without an epoch within 3.2 s. [The poles' hellos](duplicate-nodes.md#the-poles-where-they-reach-both-sides) now delay that, so it runs unchanged with that rule switched off, as it already does with the rule for empty disks.
