@@ -355,6 +355,7 @@ def measure_lane_offsets(trajectories: Trajectories, intersections: Rows, grids_
             continue
         row = np.searchsorted(intersections, user["intersection"])
         rotation = cmath.rect(1.0, -grids_rad[row])
+        least_m, counts = np.full(2, _INNER_RADIUS_M), np.zeros(2, np.int64)  # A track can drift.
         for sample in trajectories.samples[user["start"] : user["start"] + user["frame_count"] : 5]:
             velocity = complex(sample["vx_m_s"], sample["vy_m_s"]) * rotation
             position = complex(sample["x_m"], sample["y_m"]) * rotation
@@ -363,5 +364,8 @@ def measure_lane_offsets(trajectories: Trajectories, intersections: Rows, grids_
             speed_m_s = abs(velocity.imag if axis else velocity.real)
             is_in_lane = speed_m_s > max(_MIN_LANE_SPEED_M_S, _MIN_LANE_COSINE * abs(velocity))
             if is_in_lane and abs(position) > _OUTER_RADIUS_M and offset_m < _INNER_RADIUS_M:
-                offsets_m[row, axis] = max(offsets_m[row, axis], offset_m)
+                least_m[axis], counts[axis] = min(least_m[axis], offset_m), counts[axis] + 1
+        for axis in range(2):
+            if counts[axis] > 1:
+                offsets_m[row, axis] = max(offsets_m[row, axis], least_m[axis])
     return offsets_m
