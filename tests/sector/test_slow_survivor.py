@@ -93,6 +93,16 @@ def test_relieved_survivor_owns_the_frames_if_its_peer_receives_no_uploads():
     assert cluster.owner_node == slow_node and not outcomes[-1].abstain_reasons.any()
 
 
+def test_few_frames_without_uploads_do_not_return_the_frames_to_a_relieved_survivor():
+    cluster, healthy_node, _ = start_with_relieved_survivor()
+    cluster.filter_uplink = lambda _: None
+    cluster.run_frames(3)
+    cluster.filter_uplink = lambda _: RADIO_DELAY_NS
+    for _ in range(10):
+        cluster.run_frames(1)
+        assert cluster.owner_node == healthy_node
+
+
 def test_peer_in_a_back_off_keeps_the_frames_of_a_relieved_survivor():
     cluster, healthy_node, _ = start_with_relieved_survivor()
     cluster.replicas[healthy_node]._replica._ownership.report_overload(cluster.frame)

@@ -27,6 +27,9 @@ _LAST_STANDBY_FRAME_COUNT: Final = PLAN_LEAD_FRAMES + 2
 _LOSS_MEMORY_FRAMES: Final = 3
 # The uploads of a frame that has closed early are counted this much later.
 _LATE_FRAMES: Final = 2
+# A slow member's votes delay grants and shorten the wait for uploads. It would be a poor owner too,
+# so only this many frames in a row without uploads count as starvation.
+_SLOW_STARVATION_FRAME_COUNT: Final = 5
 _EXCLUSION_FRAMES: Final = 2 * FRAMES_PER_SECOND
 # Another owner can do better only if an upload, or a hello through a peer, is this recent.
 _CONTACT_FRAMES: Final = 5 * FRAMES_PER_SECOND
@@ -76,13 +79,15 @@ class ReceiverMonitor:
         self._uplinks_by_pole: dict[int, _Uplink] = {}
         self._uplink_indices = np.zeros(0, np.int64)  # by pole row
         self._starved_count = self._contact_frame = 0  # of all uplinks together
+        self._empty_frame_count = 0  # in a row, of the observed ones
         self._excluded_frames: dict[int, int] = {}  # by node
         self._shortened: list[tuple[FrameCollection, Plan]] = []  # not yet judged, oldest first
 
     @property
     def is_starved(self) -> bool:
         """Whether the newest granted uploads of a radio sector were lost through every receiver."""
-        is_starved = self._starved_count >= _FAILURE_LOSS_COUNT
+        is_lasting = self._empty_frame_count >= _SLOW_STARVATION_FRAME_COUNT * self.has_slow_member
+        is_starved = is_lasting and self._starved_count >= _FAILURE_LOSS_COUNT
         return is_starved or any(item.is_starved for item in self._uplinks)
 
     @property
@@ -117,7 +122,7 @@ class ReceiverMonitor:
     def _observe_deliveries(self, collection: FrameCollection, grants: Plan) -> None:
         frame = collection.frame
         if delivering := collection.find_delivering_nodes(self._node):
-            self._starved_count, self._contact_frame = 0, frame
+            self._starved_count, self._empty_frame_count, self._contact_frame = 0, 0, frame
             if len(self._uplinks) == 1:
                 self._observe_uplink(collection, 0, delivering)
                 return
@@ -129,6 +134,7 @@ class ReceiverMonitor:
                 nodes = {node for node in delivering if index in indices[node]}
                 self._observe_uplink(collection, index, nodes)
         else:
+            self._empty_frame_count += 1
             self._starved_count += sum(len(grants.pole_rows) for grants in collection.grant_sets)
         if self.is_starved:
             self._clear_exclusions()
@@ -193,7 +199,7 @@ class ReceiverMonitor:
     def adopt_exclusions(self, frame: int, excluded_nodes: tuple[int, ...]) -> None:
         """Continue from the choice of the replica that planned frame."""
         self._excluded_frames = dict.fromkeys(excluded_nodes, frame)
-        self._starved_count = 0
+        self._starved_count = self._empty_frame_count = 0
         for uplink in self._uplinks:
             uplink.starved_count = 0
             uplink.failed_nodes.intersection_update(excluded_nodes)
