@@ -17,6 +17,7 @@ from tests.support.maps import CENTRE, build_feature, build_rectangle, build_sou
 from tests.support.server.peer_links import wait_until
 
 ZONE = build_feature("detector", build_rectangle(0, -30, 7, -10), detector=1)
+MOVE_FRAME = 100
 
 
 def move_centre(x_m, y_m):
@@ -25,7 +26,7 @@ def move_centre(x_m, y_m):
 
 
 class Site:
-    """Three replicas. A result's frame is 1 once it has result_centres[1]."""
+    """Three replicas. Results have result_centres[1], if there is one, from MOVE_FRAME."""
 
     def __init__(self):
         self.documents, self.result_centres, self.maps = {}, [CENTRE], []
@@ -41,8 +42,10 @@ class Site:
     async def fetch_hedged(self, urls, path):
         if path.endswith("/map"):
             return self.documents[urls[0]]
-        centre = self.result_centres[int(path.rpartition("/")[2])]
-        return msgspec.json.encode(LayoutPeriod(0, 1, centre))
+        frame = int(path.rpartition("/")[2])
+        index = min(frame // MOVE_FRAME, len(self.result_centres) - 1)
+        period = LayoutPeriod(index * MOVE_FRAME, frame + 1, self.result_centres[index])
+        return msgspec.json.encode(period)
 
     def get_zone_corner_m(self):
         return pytest.approx(self.maps[-1].zones[0].polygon.bounds[:2], abs=0.05)
@@ -53,7 +56,8 @@ async def follow_site(site):
     follower = map_follower.MapFollower(
         ControllerSettings(0, "cabinet", "private"), lambda item, _: site.maps.append(item), print
     )
-    follower.result_frame, client = 0, SimpleNamespace(connection=site)
+    follower.set_result_frame(0)
+    client = SimpleNamespace(connection=site)
     tasks = [
         asyncio.create_task(item(client, 0))
         for item in (follower.follow_map, follower.follow_centre)
@@ -87,7 +91,7 @@ def test_zones_get_a_moved_centre_together_with_the_results():
             await wait_until(lambda: len(site.maps) > 1)
             assert site.get_zone_corner_m() == (0, -30)
             site.result_centres.append(move_centre(5, 5))
-            follower.result_frame = 1
+            follower.set_result_frame(MOVE_FRAME)
             await wait_until(lambda: site.get_zone_corner_m() == (-5, -35))
 
     asyncio.run(move_intersection())
@@ -107,9 +111,25 @@ def test_survey_keeps_unnamed_crosswalks_valid_and_an_invalid_map_fails_safe(y_m
         async with follow_site(site) as follower:
             site.result_centres.append(centre := move_centre(5, y_m))
             site.save_map(2, features, centre)
-            follower.result_frame = 1
+            follower.set_result_frame(MOVE_FRAME)
             await wait_until(lambda: follower._result_centre.latitude == centre.latitude)
             assert follower.is_valid == is_valid
             assert not is_valid or site.get_zone_corner_m() == (-5, -35)
+
+    asyncio.run(move_intersection())
+
+
+def test_first_result_with_a_moved_centre_already_has_its_zones():
+    async def move_intersection():
+        (site := Site()).save_map(1, [ZONE])
+        async with follow_site(site) as follower:
+            site.result_centres.append(centre := move_centre(5, 5))
+            site.save_map(2, [ZONE], centre)
+            follower.set_result_frame(MOVE_FRAME - 5)
+            await wait_until(lambda: follower._next_centre)
+            follower.set_result_frame(MOVE_FRAME - 1)
+            assert site.get_zone_corner_m() == (0, -30)
+            follower.set_result_frame(MOVE_FRAME)
+            assert site.get_zone_corner_m() == (-5, -35)
 
     asyncio.run(move_intersection())

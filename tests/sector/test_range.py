@@ -1,8 +1,11 @@
 """A range_m beyond 40 m, with the detections of a camera that faces the west leg."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
+from polefuse.sector.layout_changes import adopt_fusion_inputs
 from tests.support.pole.detectors import RoadUser, list_nothing
 from tests.support.sector.long_range import (
     WEST_APPROACH,
@@ -133,3 +136,13 @@ def test_distant_vehicles_form_no_hazard():
     results = run_results(start_cluster(list_cars), 50)
     assert any(len(list_confident(result)) == 2 for result in results)
     assert not any(result.hazards for result in results)
+
+
+def test_blocked_change_of_the_centre_does_not_keep_an_old_range():
+    settings = Cluster().settings
+    first, second = settings.sector.intersections
+    moved = replace(first, latitude=first.latitude + 1e-5, range_m=100.0, approaches_m=(((0, 0),),))
+    sector = replace(settings.sector, intersections=(moved, second))
+    target = dataclasses.replace(settings, sector=sector, revision=settings.revision + 1)
+    adopted, _ = adopt_fusion_inputs(settings, target).sector.intersections
+    assert adopted == replace(first, range_m=100.0)

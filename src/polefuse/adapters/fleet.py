@@ -142,7 +142,7 @@ class _FleetMember:
         async with contextlib.aclosing(follow_intersection(client, key)) as events:
             async for event in events:
                 if isinstance(event, Result):
-                    self._maps.result_frame = event.frame
+                    self._maps.set_result_frame(event.frame)
                     if not self._maps.is_valid and self.driver.settings.zones is None:
                         event = Unavailable(0.0, "the map is invalid")
                 if needs_history and isinstance(event, Result) and event.status == "result":

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import itertools
 import os
 import time
 from collections.abc import Callable
@@ -26,6 +27,8 @@ from polefuse.maps.geometry import IntersectionMap, build_intersection_map
 _POLL_INTERVAL_S: Final = 3.0
 _RETRY_INTERVAL_S: Final = 1.0
 _CENTRE_INTERVAL_S: Final = 0.3
+# Replicas know the centres of EPOCH_HORIZON_FRAMES ahead, which is more than this.
+_CENTRE_LEAD_FRAMES: Final = 10
 _READ_ERRORS: Final = (RequestError, InputError, msgspec.DecodeError, *TRANSIENT_ERRORS)
 _decode_document: Final = msgspec.json.Decoder(IntersectionDocument).decode
 
@@ -51,7 +54,6 @@ class MapFollower:
     Results get a moved centre later than the map does, so the map is projected with theirs.
 
     Attributes:
-        result_frame: Of the newest result. The caller sets it.
         is_valid: False while the newest map is unusable, so that no result may end a call.
     """
 
@@ -61,13 +63,23 @@ class MapFollower:
         set_map: Callable[[IntersectionMap, MapContext], None],
         report: Callable[[str], None],
     ) -> None:
-        self.result_frame: int | None = None
+        self._result_frame: int | None = None
+        self._next_centre: tuple[int, Centre] | None = None  # with its first frame
         self.is_valid = True
         self._settings, self._set_map, self._report = settings, set_map, report
         self._context: MapContext | None = None  # of the newest answer
         self._document: IntersectionDocument | None = None
         self._result_centre: Centre | None = None
         self._save_lock = asyncio.Lock()  # It keeps the order of the revisions.
+
+    def set_result_frame(self, frame: int) -> None:
+        """Call this before each result is used. It applies a centre that starts with that frame."""
+        self._result_frame = frame
+        if self._context and self._next_centre and frame >= self._next_centre[0]:
+            previous = self._result_centre or _get_centre(self._context)
+            self._result_centre, self._next_centre = self._next_centre[1], None
+            if self._result_centre != previous:
+                self._project_document()
 
     def load_copy(self) -> None:
         """Use the map of an earlier process, without which no detector could call yet."""
@@ -80,7 +92,9 @@ class MapFollower:
         connection, problem = client.connection, ""
         path, urls = f"/v1/intersections/{intersection}/map", list[str]()
 
-        async def poll_replica(url: str) -> Exception | None:
+        async def poll_replica(index: int, url: str) -> Exception | None:
+            if self._context and not problem:  # In turn, they show a new centre before it applies.
+                await asyncio.sleep(index * _POLL_INTERVAL_S / len(urls))
             try:
                 await self._adopt_document(await connection.fetch_hedged([url], path))
             except _READ_ERRORS as error:
@@ -91,7 +105,7 @@ class MapFollower:
             start_s, errors = time.monotonic(), list[Exception | None]()
             try:
                 urls = urls or await connection.find_replicas(intersection)
-                errors = await asyncio.gather(*map(poll_replica, urls))
+                errors = await asyncio.gather(*itertools.starmap(poll_replica, enumerate(urls)))
             except _READ_ERRORS as error:
                 errors = [error]
             if all(errors) and not problem:
@@ -104,26 +118,23 @@ class MapFollower:
             await asyncio.sleep(start_s + interval_s - time.monotonic())
 
     async def follow_centre(self, client: Client, intersection: int) -> NoReturn:
-        """Ask for the centre of the newest result until it is that of the map."""
+        """Ask for the centre of the next results until it is that of the map."""
         connection, asked_frame = client.connection, None
         while True:
             await asyncio.sleep(_CENTRE_INTERVAL_S)
-            context, frame = self._context, self.result_frame
-            if (
-                context is None
-                or frame == asked_frame
-                or self._result_centre == _get_centre(context)
-            ):
+            context, frame = self._context, self._result_frame
+            if context is None or frame is None or frame == asked_frame:
+                continue
+            if self._result_centre == _get_centre(context):
                 continue
             with contextlib.suppress(*_READ_ERRORS):
                 asked_frame, urls = frame, await connection.find_replicas(intersection)
-                path = f"/v1/intersections/{intersection}/layouts/{frame}"
+                lead_frames = _CENTRE_LEAD_FRAMES * (self._result_centre is not None)
+                path = f"/v1/intersections/{intersection}/layouts/{frame + lead_frames}"
                 body = await connection.fetch_hedged(urls, path)
-                if item := msgspec.json.decode(body, type=LayoutPeriod).intersection:
-                    previous = self._result_centre or _get_centre(context)
-                    self._result_centre = _get_centre(item)
-                    if self._result_centre != previous:
-                        self._project_document()
+                if (period := msgspec.json.decode(body, type=LayoutPeriod)).intersection:
+                    self._next_centre = period.first_frame, _get_centre(period.intersection)
+                    self.set_result_frame(self._result_frame or frame)
 
     async def _adopt_document(self, content: bytes) -> None:
         context, known = msgspec.json.decode(content, type=_Header).polefuse, self._context

@@ -51,7 +51,8 @@ def adopt_fusion_inputs(settings: SectorSettings, target: SectorSettings) -> Sec
 
     They affect only what a proposal contains, so replicas may disagree on them. The rows of poles
     and intersections give decided values their meaning, and so they stay: see find_departed_poles.
-    So do the centres. An intersection whose centre moves therefore keeps its poses too.
+    So do the centres. An intersection whose centre moves therefore keeps its poses too, and
+    publishes all of its new range, since its new approaches refer to the new centre.
     """
     if target.revision <= settings.revision:
         return settings
@@ -60,7 +61,7 @@ def adopt_fusion_inputs(settings: SectorSettings, target: SectorSettings) -> Sec
     for old in settings.sector.intersections:
         new = targets.get(old.id, old)
         if not _has_same_centre(old, new):
-            new = old
+            new = replace(old, range_m=new.range_m, approaches_m=())
         poles = {pole.id: pole for pole in new.poles}
         intersections.append(replace(new, poles=tuple(poles.get(p.id, p) for p in old.poles)))
     hashes = target.sector.bundle_hashes
