@@ -366,3 +366,8 @@ The schedules' checker now allows `NOT_YET` for a frame that a saturated worker 
 - `test_addition_after_a_restore_gets_no_forgotten_ids` moved to `config/test_pole_ids.py` for poles and intersections. Its demand for a new sector ID became the expected failure `keeps_its_port`, which shows the effect of a reused one.
 - `hide_a_later_map` became `test_node_changes_before_a_restore_hide_no_later_setting`, whose node changes are real revisions. `only_the_third_disk` moved unchanged to `replication/test_proofs.py`.
 - `sector/test_forgotten_epochs.py` needs two members that serve without an epoch within 3.2 s. [The poles' hellos](duplicate-nodes.md#the-poles-where-they-reach-both-sides) now delay that, so it runs unchanged with that rule switched off, as it already does with the rule for empty disks.
+
+## Observed ground
+
+- The archive of `tests/archive/test_queries.py` had a fault that hid a leg beyond 20 m, and counted that as observed, which [is the bug](bug-studies-misjudge-observation.md). The same area now belongs to complete results, and every expected value is unchanged.
+- The mock in `test_map_follower.py` moves its centre in frame 100 instead of frame 1, so that it can be asked ahead.

@@ -17,6 +17,7 @@ from polefuse.archive.store import Store, StoreError
 from polefuse.client import Client
 from polefuse.client.connection import HistoryGap
 from polefuse.client.history import HistoryReader
+from polefuse.config.topology import Centre
 from tests.support.archive.scenes import (
     MIDNIGHT,
     SECTOR,
@@ -27,6 +28,7 @@ from tests.support.archive.scenes import (
     read_files,
 )
 from tests.support.archive.site import TOKEN, ScriptedSite
+from tests.support.maps import build_feature, build_rectangle
 
 # It includes the end of a quarter hour and of a day.
 PERIOD = range(MIDNIGHT - 1800, MIDNIGHT + 1200)
@@ -321,3 +323,13 @@ def test_intersection_without_its_file_fails_queries_until_a_restart(site, tmp_p
     assert {row["intersection_name"] for row in archive.run_query("conflicts")} == {
         "Intersection 1"
     }
+
+
+def test_map_is_projected_around_the_centre_that_the_results_had(site, tmp_path):
+    """The centre has since moved 100 m north, into an ignored area that the cars did not cross."""
+    item = SECTOR.intersections[0]
+    site.centres = {0: Centre(item.latitude - 9e-4, item.longitude)}
+    site.map_features = [build_feature("ignore", build_rectangle(-20, -20, 20, 20), item)]
+    follow_site(site, tmp_path)
+    rows = Archive(str(tmp_path)).read_rows("passages")
+    assert sum(row["intersection"] == 0 for row in rows) > 15

@@ -33,6 +33,7 @@ def archive(tmp_path_factory):
     scene.abstains |= {(frame, 1) for frame in PERIOD[:9000]}
     scene.rectangles |= {(frame, 1): [(-42, -42, 6, 42, 2)] for frame in PERIOD[9000:13500]}
     scene.rectangles |= {(frame, 1): [(-42, -42, -20, 42, 3)] for frame in PERIOD[13500:14000]}
+    scene.impairments |= {(frame, 1): [] for frame in PERIOD[13500:14000]}  # It is no fault.
     scene.add_user(MIDNIGHT + 100, NORTH_CROSSING, "pedestrian", intersection=1)
     for offset, speed_m_s, intersection in ((-3000, 9, 1), (550, 6, 0), (1250, 7, 0), (9500, 8, 0)):
         scene.add_step_out(MIDNIGHT + offset, speed_m_s, intersection)

@@ -131,7 +131,9 @@ class ShardFollower:
         events = await self._reader.read_frames(frames, lambda: writer.period != period)
         if events is None:
             return
+        centres = await self._reader.fetch_centres(minute + MINUTE_FRAMES // 2)
         try:
+            await self._call_in_thread(writer.set_centres, centres)
             await self._call_in_thread(writer.write_minute, frames, events, is_revision)
         except StoreError:
             raise

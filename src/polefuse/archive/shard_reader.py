@@ -7,13 +7,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final
 
+import msgspec
 from msgspec.structs import replace
 
 from polefuse.archive.layout import MINUTE_FRAMES
 from polefuse.archive.retries import SITE_ERRORS
 from polefuse.client.connection import Connection, HistoryGap
 from polefuse.client.history import HistoryEvent, HistoryReader, fetch_site_time_s
-from polefuse.config.topology import SectorTopology, Topology
+from polefuse.config.topology import Centre, CentrePeriod, SectorTopology, Topology
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_S, FRAMES_PER_SECOND, SECOND_NS
 
 _POLL_INTERVAL_S: Final = 0.5
@@ -63,6 +64,15 @@ class ShardReader:
                 self._clock_offset_s = self._site.clock_offset_s = time_s - time.monotonic()
                 return int(time_s * FRAMES_PER_SECOND)
         return None
+
+    async def fetch_centres(self, frame: int) -> dict[int, Centre]:
+        """Return the centres to which the results of frame refer, if the replicas still know."""
+        urls = [replica.url for replica in self.shard.replicas[::-1]]
+        path = f"/v1/sectors/{self.shard.shard_id}/centres?first_frame={frame}"
+        with contextlib.suppress(*SITE_ERRORS):
+            body = await self._connection.fetch_hedged(urls, path)
+            return msgspec.json.decode(body, type=CentrePeriod).centres
+        return {}
 
     async def _read_range(self, first_frame: int, stop_frame: int) -> list[HistoryEvent]:
         return [item async for item in self._history.iterate_events(first_frame, stop_frame)]

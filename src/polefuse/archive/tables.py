@@ -22,7 +22,6 @@ from polefuse.results.tables import AbstainReason, HazardKind
 from polefuse.studies.conflicts import LISTED_PROBABILITY, find_conflicts
 from polefuse.studies.crossing_areas import (
     AREA_RADIUS_M,
-    CENTRE_HALF_WIDTH_M,
     tabulate_crossing_areas,
 )
 from polefuse.studies.movements import NO_MAP, Maps, list_movements
@@ -181,7 +180,7 @@ def _find_edge(coordinate_m: int) -> int:
 
 
 @internal_kernel
-def _count_cells(sums: NDArray[np.int32], row: Any) -> int:
+def _count_cells(sums: NDArray[np.int16], row: Any) -> int:
     """Return the cells of a summed-area table of tabulate_crossing_areas in a rectangle."""
     west, south = _find_edge(row["west_m"]), _find_edge(row["south_m"])
     east, north = _find_edge(row["east_m"]), _find_edge(row["north_m"])
@@ -190,7 +189,7 @@ def _count_cells(sums: NDArray[np.int32], row: Any) -> int:
 
 @kernel
 def _find_observed_users(
-    results: Rows, rectangles: Rows, areas: NDArray[np.int32], area_indices: NDArray[np.int64]
+    results: Rows, rectangles: Rows, areas: NDArray[np.int16], area_indices: NDArray[np.int64]
 ) -> NDArray[np.int64]:
     """Return the user mask of what each result observes. area_indices is by result."""
     masks, start = np.full(len(results), ALL_USERS_MASK), 0
@@ -201,10 +200,10 @@ def _find_observed_users(
             masks[index] = 0
         for row in rectangles[start : start + result["rectangle_count"]]:
             if is_incomplete or not row["user_mask"] & PROVISIONAL_BIT:
-                distance_m = max(row["west_m"], row["south_m"], -row["east_m"], -row["north_m"])
-                if distance_m < CENTRE_HALF_WIDTH_M:
+                sums = areas[area_indices[index], 1 if is_incomplete else 0]
+                if _count_cells(sums[0], row):
                     masks[index] &= ~(row["user_mask"] & VEHICLE_BIT)
-                if _count_cells(areas[area_indices[index]], row):
+                if _count_cells(sums[1], row):
                     masks[index] &= ~(row["user_mask"] & PEDESTRIAN_BIT)
         start += result["rectangle_count"]
     return masks

@@ -7,7 +7,7 @@ map, and a write only adds frames. So any process can repeat any minute, and nee
 import contextlib
 import math
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, Final
 
 import numpy as np
@@ -15,6 +15,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from polefuse.archive.compaction import compact_shard, upgrade_day
+from polefuse.archive.doubtful_rows import exclude_doubtful_rows
 from polefuse.archive.earlier_tracks import iterate_extended_trajectories
 from polefuse.archive.holes import HoleFinder, list_unit_holes
 from polefuse.archive.layout import (
@@ -44,7 +45,7 @@ from polefuse.archive.tables import (
 from polefuse.archive.units import is_whole, mark_frames, read_coverage, write_rows, write_unit
 from polefuse.client.connection import HistoryGap
 from polefuse.client.history import HistoryEvent
-from polefuse.config.topology import SectorTopology, Topology
+from polefuse.config.topology import Centre, SectorTopology, Topology
 from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.errors import InputError
 from polefuse.results.batches import decode_batch
@@ -127,6 +128,7 @@ class ShardWriter:
         self._retention_frames = round(track_retention_days * DAY_FRAMES)
         self._intersection_rows: list[tuple[Any, ...]] | None = None
         self._maps: Maps = {}
+        self._earlier_centres: dict[int, Centre] = {}  # those of _maps that shard no longer has
         self._leg_histories: dict[
             int, LegHistory
         ] = {}  # at most one, by the frame at which it ends
@@ -152,6 +154,7 @@ class ShardWriter:
         """Record the intersections' names and positions, and use the map, if any, from now on."""
         if map_content != self.map_content or shard.intersections != self.shard.intersections:
             self._maps, self.invalid_map_count = build_shard_maps(shard, map_content)
+            self._earlier_centres = {}
         self.shard, self.map_content, url = shard, map_content, shard.replicas[0].url
         rows: list[tuple[Any, ...]] = [
             (item.id, item.name, item.latitude, item.longitude, url) for item in shard.intersections
@@ -164,6 +167,16 @@ class ShardWriter:
         if map_content and map_content != self._saved_map_content:
             self.store.update_file(get_map_path(shard.id), map_content)
             self._saved_map_content = map_content
+
+    def set_centres(self, centres: Mapping[int, Centre]) -> None:
+        """Project the maps around centres, to which the results of the next minute refer."""
+        current = {
+            item.id: Centre(item.latitude, item.longitude) for item in self.shard.intersections
+        }
+        earlier = {key: item for key, item in centres.items() if item != current.get(key, item)}
+        if earlier != self._earlier_centres:
+            self._maps = build_shard_maps(self.shard, self.map_content, earlier)[0]
+            self._earlier_centres = earlier
 
     def _write_intersections(self, path: str, revision: int, rows: list[tuple[Any, ...]]) -> None:
         records = [(key, revision, *others) for key, *others in rows]
@@ -307,6 +320,7 @@ class ShardWriter:
             **build_conflict_tables(batch, trajectories, self._maps, frames),
             "coverage": coverage,
         }
+        tables = exclude_doubtful_rows(tables, batch)
         self._describe_intersections(coverage, set(intersections))
         # The minutes of a complete quarter hour may be deleted at any time.
         is_merged = read_coverage(self.store, quarter) is not None

@@ -10,7 +10,7 @@ from polefuse.results.row_types import HAZARD_ROW, OBJECT_ROW, RESULT_ROW, ROW_D
 from polefuse.results.rows import decode_table_bytes, parse_header
 
 _STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, *ROW_DTYPES[3:])
-_TABLES_WITHOUT_TOKENS: Final = (0, 1, 2, -1)
+_TABLES_WITHOUT_TOKENS: Final = (0, 1, 2, -2, -1)
 
 
 class OutcomeBatch(NamedTuple):
@@ -36,7 +36,7 @@ def take_rows(rows: Rows, indices: NDArray[np.integer] | NDArray[np.bool_] | sli
 def decode_batch(outcomes: Sequence[tuple[int, bytes]], has_tokens: bool = True) -> OutcomeBatch:
     """Decode pairs of a frame and its stored outcome.
 
-    Without has_tokens, the tables of poles, tokens and impairments get no rows.
+    Without has_tokens, the tables of poles and tokens get no rows.
     """
     indices = range(len(_STORED_DTYPES)) if has_tokens else _TABLES_WITHOUT_TOKENS
     headers = [parse_header(packed) for _, packed in outcomes]

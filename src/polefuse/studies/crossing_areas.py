@@ -1,7 +1,9 @@
-"""The ground on which pedestrians cross, which must be observed for them to count as observed."""
+"""The ground that must be observed for an intersection's road users to count as observed."""
 
+import cmath
+import math
 from collections.abc import Mapping, Sequence
-from typing import Any, Final
+from typing import Final, NamedTuple
 
 import numpy as np
 import shapely
@@ -13,30 +15,51 @@ from polefuse.studies.movements import NO_MAP, Maps
 
 # An area has cells of 1 m up to this far from the centre, the range of pedestrians in results.
 AREA_RADIUS_M: Final = 40
-CENTRE_HALF_WIDTH_M: Final = 8
-# Without mapped crosswalks, the area has this much of each leg.
-_LEG_LENGTH_M, _LEG_HALF_WIDTH_M = 15, 6
 _MIN_LEG_COUNT: Final = 3
 # An unobserved rectangle has cells of 2 m, so that of a building can reach into a crosswalk's end.
 _CROSSWALK_INSET_M: Final = 0.75
 _AXIS_M: Final = np.arange(-AREA_RADIUS_M, AREA_RADIUS_M) + 0.5
-_CELL_CENTRES_M: Final = _AXIS_M[:, None] + 1j * _AXIS_M  # [x, y]
-_IS_CENTRE: Final = (
-    np.maximum(abs(_CELL_CENTRES_M.real), abs(_CELL_CENTRES_M.imag)) < CENTRE_HALF_WIDTH_M
+_CELL_CENTRES_M: Final = (_AXIS_M[:, None] + 1j * _AXIS_M).astype(np.complex64)  # [x, y]
+_SQUARE_RADII_M: Final = np.maximum(abs(_CELL_CENTRES_M.real), abs(_CELL_CENTRES_M.imag))
+
+
+class _Extent(NamedTuple):
+    """A square around the centre, and a strip along each leg."""
+
+    centre_half_width_m: float
+    leg_length_m: float
+    leg_half_width_m: float
+
+
+# [is_incomplete][vehicles, pedestrians]. Without a fault, the unobserved area is mostly buildings,
+# so only the middle of a narrow street counts. A fault counts wherever it can hide a conflict.
+_EXTENTS: Final = (
+    (_Extent(4, 15, 2.5), _Extent(4, 15, 4)),
+    (_Extent(8, AREA_RADIUS_M, 2.5), _Extent(8, 15, 6)),
 )
 
 
-def _list_leg_directions(weights: LegWeights | None) -> Any:
-    """Return complex unit vectors. While the traffic shows too few legs, assume four."""
+def _list_leg_directions(weights: LegWeights | None) -> tuple[list[complex], list[complex]]:
+    """Return the unit vectors of the legs that traffic has shown, and of at least three legs."""
     legs = [] if weights is None else find_legs(weights)
-    directions = np.exp(1j * np.radians([90 - leg.bearing_deg for leg in legs]))
+    shown = [cmath.rect(1, math.radians(90 - leg.bearing_deg)) for leg in legs]
     if len(legs) >= _MIN_LEG_COUNT:
-        return directions
-    return (directions[0] if legs else 1) * 1j ** np.arange(4)
+        return shown, shown
+    return shown, [(shown[0] if legs else 1) * 1j**index for index in range(4)]
 
 
-def _mark_cells(plan: IntersectionMap, weights: LegWeights | None) -> NDArray[np.bool_]:
-    is_marked: NDArray[np.bool_] = _IS_CENTRE.copy()
+def _mark_streets(extent: _Extent, directions: Sequence[complex]) -> NDArray[np.bool_]:
+    is_marked: NDArray[np.bool_] = extent.centre_half_width_m > _SQUARE_RADII_M
+    half_length_m = extent.leg_length_m / 2
+    for direction in directions:
+        offsets_m = _CELL_CENTRES_M * direction.conjugate() - half_length_m
+        is_along = abs(offsets_m.real) < half_length_m
+        is_marked |= is_along & (abs(offsets_m.imag) < extent.leg_half_width_m)
+    return is_marked
+
+
+def _mark_crosswalks(plan: IntersectionMap) -> NDArray[np.bool_]:
+    is_marked = np.zeros(_CELL_CENTRES_M.shape, np.bool_)
     for crosswalk in plan.crosswalks:
         inner = crosswalk.polygon.buffer(-_CROSSWALK_INSET_M)
         polygon = crosswalk.polygon if inner.is_empty else inner
@@ -46,23 +69,24 @@ def _mark_cells(plan: IntersectionMap, weights: LegWeights | None) -> NDArray[np
         )
         points_m = _CELL_CENTRES_M[cells]
         is_marked[cells] |= shapely.intersects_xy(polygon, points_m.real, points_m.imag)
-    for direction in () if plan.crosswalks else _list_leg_directions(weights):
-        offsets_m = _CELL_CENTRES_M * direction.conjugate() - _LEG_LENGTH_M / 2
-        is_marked |= (abs(offsets_m.real) < _LEG_LENGTH_M / 2) & (
-            abs(offsets_m.imag) < _LEG_HALF_WIDTH_M
-        )
     return is_marked
 
 
 def tabulate_crossing_areas(
     intersections: Sequence[int], maps: Maps, history: Mapping[int, LegWeights]
-) -> NDArray[np.int32]:
-    """Return a summed-area table for each of intersections.
+) -> NDArray[np.int16]:
+    """Return summed-area tables: [intersection, is_incomplete, is_pedestrian, x, y].
 
-    Element [index, x, y] counts the area's cells below x - AREA_RADIUS_M and y - AREA_RADIUS_M.
+    An element counts the area's cells below x - AREA_RADIUS_M and y - AREA_RADIUS_M.
     """
-    sums = np.zeros((len(intersections), len(_AXIS_M) + 1, len(_AXIS_M) + 1), np.int32)
+    size = len(_AXIS_M) + 1
+    sums = np.zeros((len(intersections), len(_EXTENTS), 2, size, size), np.int16)
     for index, key in enumerate(intersections):
-        is_marked = _mark_cells(maps.get(key, NO_MAP), history.get(key))
-        sums[index, 1:, 1:] = is_marked.cumsum(0).cumsum(1)
-    return sums
+        plan, (shown, assumed) = maps.get(key, NO_MAP), _list_leg_directions(history.get(key))
+        is_crosswalk = _mark_crosswalks(plan)
+        for is_incomplete, (vehicles, pedestrians) in enumerate(_EXTENTS):
+            sums[index, is_incomplete, :, 1:, 1:] = (
+                _mark_streets(vehicles, assumed if is_incomplete else shown),
+                _mark_streets(pedestrians, () if plan.crosswalks else assumed) | is_crosswalk,
+            )
+    return sums.cumsum(-1, np.int16).cumsum(-2, np.int16)

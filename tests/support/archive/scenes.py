@@ -39,6 +39,7 @@ class Scene:
         self.first_id = first_id  # of the intersections in the outcomes
         self.objects, self.hazards = defaultdict(list), defaultdict(list)
         self.abstains, self.rectangles = set(), {}  # by frame and intersection
+        self.impairments = {}  # likewise; [] makes a result complete despite its rectangles
         self._next_id = 1
 
     def add_user(self, frame, waypoints, name="car", turn_deg=0, intersection=0, breaks=()):
@@ -95,8 +96,11 @@ class Scene:
             )
             result["object_count"], result["hazard_count"] = len(objects), len(hazards)
             result["has_coverage"], result["rectangle_count"] = 1, len(rectangles)
-            result["incomplete_flag"] = bool(rectangles)
-            for table, rows in zip((0, 1, 5), (objects, hazards, rectangles), strict=True):
+            impairments = self.impairments.get(key, [])
+            result["impairment_count"] = len(impairments)
+            result["incomplete_flag"] = bool(self.impairments.get(key, rectangles))
+            parts = objects, hazards, impairments, rectangles
+            for table, rows in zip((0, 1, 4, 5), parts, strict=True):
                 tables[table] += rows
         return encode_rows(OutcomeRows("ab", 0, results, *map(build_rows, ROW_DTYPES[1:], tables)))
 

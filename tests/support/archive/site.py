@@ -14,7 +14,7 @@ import msgspec
 from aiohttp import test_utils, web
 from pyarrow import fs
 
-from polefuse.config.topology import NodeTopology, ReplicaUrl, SectorRoute, Topology
+from polefuse.config.topology import CentrePeriod, NodeTopology, ReplicaUrl, SectorRoute, Topology
 from polefuse.results.rendering import render_result
 from polefuse.results.row_stream import format_outcome_record
 from polefuse.simulation.real.ports import reserve_ports
@@ -41,6 +41,7 @@ class ScriptedSite:
         self.request_counts = Counter()  # by replica
         self.get_site_frame = lambda: 10 * time.time()
         self.map_features = []  # None makes each request for the map fail
+        self.centres = {}  # of the outcomes, where they differ from those of the topology
         self.observe_request = lambda request: None
         self.scopes = {TOKEN: None}  # by token, the intersections of a limited one
 
@@ -83,6 +84,8 @@ class ScriptedSite:
                     return web.json_response({"error": "the map is missing"}, status=503)
                 collection = {"type": "FeatureCollection", "polefuse_map_version": 1}
                 return web.json_response(collection | {"features": self.map_features})
+            if request.path.endswith("/centres"):
+                return web.Response(body=msgspec.json.encode(CentrePeriod(0, 2**40, self.centres)))
             if request.path.endswith("/time"):
                 return web.json_response({"time_ms": 100 * self.get_site_frame()})
             if match := re.fullmatch(r"/v1/intersections/(\d+)(?:/results/(\d+))?", request.path):
