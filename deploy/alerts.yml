@@ -115,7 +115,8 @@ groups:
         annotations:
           summary: "The clocks of two nodes are over 20 ms apart"
       - alert: PolefuseFaultyPoles
-        expr: max by (sector, fault) (polefuse_faulty_poles) > 0
+        # A new primary lists no silent pole for a few seconds, which must not restart the 5 minutes.
+        expr: max by (sector, fault) (max_over_time(polefuse_faulty_poles[45s])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -168,3 +168,8 @@ def test_frames_that_one_replica_published_on_time_are_not_late(tmp_path):
 
 def test_cut_link_between_running_nodes_fires(tmp_path):
     assert_alerts(tmp_path, 4, [{PEERS: "1x500"}], {"LinkDown"})
+
+
+def test_silent_pole_is_reported_although_each_new_primary_omits_it_at_first(tmp_path):
+    series = {"polefuse_faulty_poles{sector='0',fault='silent'}": "1x6 0 " * 10}
+    assert_alerts(tmp_path, 7, [series], ["FaultyPoles"])

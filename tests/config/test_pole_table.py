@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from polefuse.config.pole_table import add_pole_table
 from polefuse.errors import InputError
@@ -129,6 +130,13 @@ def test_ids_are_the_former_ones_or_the_free_ones_from_start_id(tmp_path):
     path = write_former_ids(tmp_path / "poles.csv", ("A", ""), ("B", 2), ("C", ""), ("D", 501))
     [sector] = add_pole_table([], path, start_id=500)
     assert [item.id for item in sector.intersections] == [500, 2, 502, 501]
+
+
+def test_numbered_intersection_returns_with_its_name_and_a_new_id(tmp_path):
+    [sector] = add_pole_table([], write_former_ids(tmp_path / "poles.csv", ("7", ""), ("8", "")))
+    sector = replace(sector, intersections=sector.intersections[1:], removed_intersection_ids=(7,))
+    [sector] = add_pole_table([sector], write_former_ids(tmp_path / "poles.csv", ("7", "")))
+    assert [(item.id, item.name) for item in sector.intersections] == [(8, "8"), (9, "7")]
 
 
 @pytest.mark.parametrize("cells", [[("A", "x")], [("A", 1), ("A", 2)], [("A", 1), ("B", 1)]])

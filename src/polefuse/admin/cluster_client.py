@@ -40,6 +40,8 @@ from polefuse.replication.interface import Permit
 Body = TypeVar("Body")
 
 _STATUS_TIMEOUT_S: Final = 2.0
+# A node that has exceeded that timeout gets the shorter one for this period.
+_HUNG_STATUS_TIMEOUT_S, _HUNG_PERIOD_S = 0.3, 5.0
 _DOCUMENT_TIMEOUT_S: Final = 20.0
 # The waits for the other nodes after a quorum has answered. Only the first one delays a decision.
 _VOTE_GRACE_PERIOD_S: Final = 1.0
@@ -132,6 +134,7 @@ class ClusterClient:
         header = directory.load_header()
         self.destroyed_ids: Container[int] = header.destroyed_node_ids
         self._revocations: dict[str, Revocations] = {}  # by generation
+        self._hung_until_s: dict[Node, float] = {}
         if role == "admin":
             self.add_revocations(header.generation, directory.load_revocations())
         self._tokens = directory.load_token(role), *other_tokens
@@ -160,7 +163,7 @@ class ClusterClient:
         site_revision is that of a possibly outdated site file that lists nodes. The result then
         also has each other node that answers at one of their addresses with a later revision.
         """
-        answers = self._request_all(nodes, "/v1/status", NodeStatus, _STATUS_TIMEOUT_S)
+        answers = _collect_answers(nodes, self._fetch_status, lambda _: False, 0)
         for node, answer in list(answers.items()):
             if isinstance(answer, NodeStatus) and answer.node != node.id:
                 answers[node] = Failure(
@@ -170,6 +173,18 @@ class ClusterClient:
                 if is_later and answer.node not in self.destroyed_ids:
                     answers[replace(node, id=answer.node, name=answer.name)] = answer
         return answers
+
+    def _fetch_status(self, node: Node) -> NodeStatus | Failure:
+        """A command reads the statuses several times, but waits only once for a hung node."""
+        start_s = time.monotonic()
+        is_hung = start_s < self._hung_until_s.get(node, start_s)
+        timeout_s = _HUNG_STATUS_TIMEOUT_S if is_hung else _STATUS_TIMEOUT_S
+        answer = self._send_request(node, "/v1/status", NodeStatus, timeout_s)
+        if not isinstance(answer, Failure):
+            self._hung_until_s.pop(node, None)
+        elif time.monotonic() - start_s >= _STATUS_TIMEOUT_S:
+            self._hung_until_s[node] = time.monotonic() + _HUNG_PERIOD_S
+        return answer
 
     def fetch_topology(self, node: Node) -> Topology | Failure:
         """Return the nodes and sectors of the site, as node knows them."""

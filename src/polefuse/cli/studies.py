@@ -1,6 +1,7 @@
 """polefuse studies"""
 
 import asyncio
+import contextlib
 import logging
 import os
 import signal
@@ -26,6 +27,10 @@ from polefuse.server.dashboard.studies import StudyEndpoints
 _DEFAULT_PORT: Final = 7392
 _NICENESS: Final = 10
 _SHUTDOWN_TIMEOUT_S: Final = 1.0
+
+
+def _load_node_urls(directory: SiteDirectory) -> list[str]:
+    return [node.get_api_url() for node in directory.load_header().nodes]
 
 
 def _load_tls(certificate_path: Path, key_path: Path | None) -> ssl.SSLContext:
@@ -61,9 +66,16 @@ def run_command(
     tls = _load_tls(certificate_path, key_path) if certificate_path else None
     read_manifest(store := Store(location))
     directory = SiteDirectory(site_directory)
-    node_urls = urls or [node.get_api_url() for node in directory.load_header().nodes]
+    node_urls = urls or _load_node_urls(directory)
     ca_path = directory.ca_path if directory.ca_path.exists() else None
-    endpoints = StudyEndpoints(store, lambda token: Client(node_urls, token, ca_path))
+
+    def open_client(token: str) -> Client:
+        nonlocal node_urls
+        with contextlib.suppress(InputError):  # site.toml may be half edited.
+            node_urls = urls or _load_node_urls(directory)
+        return Client(node_urls, token, ca_path)
+
+    endpoints = StudyEndpoints(store, open_client)
     configure_logging(logging.StreamHandler())
     os.nice(_NICENESS)  # The host may also run a node.
     url = format_url("https" if tls else "http", host, port)

@@ -284,7 +284,11 @@ def _read_intersections(
     poles = _read_poles(table)
     centres, names = _read_centres(table), _read_names(table, "intersection")
     rows_by_name = _group_rows(names)
-    named_ids = {key: value for key in rows_by_name if (value := _parse_id(key)) is not None}
+    used_ids = {key for sector in sectors for key in sector.used_intersection_ids}
+    # A number is also the ID, unless a removed intersection has had that.
+    removed_ids = used_ids - {item.id for item in existing}
+    numbers = {key: value for key in rows_by_name if (value := _parse_id(key)) is not None}
+    named_ids = {key: value for key, value in numbers.items() if value not in removed_ids}
     former_ids = _read_former_ids(table, rows_by_name)
     named_ids |= former_ids
     pole_ids = _PoleIds(table, sectors, start_id is not None)
@@ -293,7 +297,6 @@ def _read_intersections(
         pole_ids.assign_id(row, pole, names[rows_by_name[keys[row]][0]], former_ids.get(keys[row]))
         for row, pole in enumerate(poles)
     ]
-    used_ids = {key for sector in sectors for key in sector.used_intersection_ids}
     used_names = {_normalize_name(item.name) for item in existing}
     taken_ids = {*used_ids, *named_ids.values()}
     candidates = itertools.count(max(taken_ids, default=-1) + 1 if start_id is None else start_id)
