@@ -201,6 +201,11 @@ class Replica(ReplicaQueries):
         offset_ns = frame * FRAME_PERIOD_NS + self._timeline.phase_ns - monotonic_ns
         self._timeline.clock.add_pole_sample(pole, offset_ns, pole_count)
 
+    @property
+    def is_clock_synchronized(self) -> bool:
+        """Whether clock_offset_ns is the group's, and no longer this machine's alone."""
+        return self._timeline.clock.is_synchronized
+
     def may_clock_be_behind(self, now: Instant) -> bool:
         """Return whether clock_offset_ns may lack a suspension of this machine."""
         return self._timeline.clock.may_be_behind(now)

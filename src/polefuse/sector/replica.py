@@ -310,7 +310,10 @@ class SectorReplica(SectorQueries):
                 effects.decisions += early.release_decisions(time_ns)
         if answers := effects.read_answers:
             time_ns = now.monotonic_ns + self.clock_offset_ns
-            effects.read_answers = [early.hide_outcomes(item, time_ns) for item in answers]
+            is_synchronized = self._replica.is_clock_synchronized
+            effects.read_answers = [
+                early.hide_outcomes(item, time_ns, is_synchronized) for item in answers
+            ]
 
     def _queue_decision(self, time_ns: int, decision: Decision, effects: Effects) -> None:
         """Add decision to effects, or hold it if it is an early abstain."""

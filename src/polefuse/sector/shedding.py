@@ -26,6 +26,8 @@ SHED_CLOSE_OFFSET_NS: Final = EARLIEST_PROPOSAL_OFFSET_NS + FRAME_PERIOD_NS
 _LATEST_RELEASE_OFFSET_NS: Final = DEADLINE_NS - 60 * MILLISECOND_NS
 # For this long before that, any wake-up publishes the frame, because timers lag in an overload.
 RELEASE_SLACK_NS: Final = 50 * MILLISECOND_NS
+# No frame is decided this long before its capture, even among clocks that differ.
+_MAX_EARLY_NS: Final = 10 * FRAME_PERIOD_NS
 # Each position's rank. The lowest ranks are served, so a higher count only adds frames. From
 # half of the frames, no two shed frames are adjacent.
 _RANKS: Final = (0, 6, 4, 10, 2, 8, 3, 7, 1, 11, 5, 9)
@@ -110,16 +112,21 @@ class EarlyAbstains:
         self._update_deadline()
         return released
 
-    def hide_outcomes(self, answer: ReadAnswer, time_ns: int) -> ReadAnswer:
+    def hide_outcomes(self, answer: ReadAnswer, time_ns: int, is_synchronized: bool) -> ReadAnswer:
         """Return answer without the abstains that were decided before their capture.
 
         They may come from a peer, or from before a restart, so they need not be held here.
+        is_synchronized says whether a peer has confirmed time_ns.
         """
         count = max((time_ns - self._phase_ns) // FRAME_PERIOD_NS + 1 - answer.first_frame, 0)
         later_outcomes = answer.outcomes[count:]
         if not later_outcomes or any(map(has_any_result, later_outcomes)):
             return answer  # With a result, this node's clock is behind.
-        status = ReadStatus.FOUND if count else ReadStatus.NOT_YET
+        lead_ns = self._get_capture_ns(answer.first_frame + len(answer.outcomes) - 1) - time_ns
+        if not is_synchronized and lead_ns > _MAX_EARLY_NS:
+            return answer  # Likewise.
+        hidden_status = ReadStatus.NOT_YET if is_synchronized else ReadStatus.UNKNOWN
+        status = ReadStatus.FOUND if count else hidden_status
         return answer._replace(status=status, outcomes=answer.outcomes[:count])
 
     def _update_deadline(self) -> None:
