@@ -365,6 +365,7 @@ The schedules' checker now allows `NOT_YET` for a frame that a saturated worker 
 
 - `test_addition_after_a_restore_gets_no_forgotten_ids` moved to `config/test_pole_ids.py` for poles and intersections. Its demand for a new sector ID became the expected failure `keeps_its_port`, which shows the effect of a reused one.
 - `hide_a_later_map` became `test_node_changes_before_a_restore_hide_no_later_setting`, whose node changes are real revisions. `only_the_third_disk` moved unchanged to `replication/test_proofs.py`.
+- Three tests of `server/test_overlapping_backups.py` abandoned an epoch by `site add-node`, which was [the bug](bug-node-change-hides-later-settings.md). They now add the node as an earlier release did. One expected the next consecutive pole ID, and now checks the reserved IDs and that the new ones are above them.
 - `sector/test_forgotten_epochs.py` needs two members that serve without an epoch within 3.2 s. [The poles' hellos](duplicate-nodes.md#the-poles-where-they-reach-both-sides) now delay that, so it runs unchanged with that rule switched off, as it already does with the rule for empty disks.
 
 ## Observed ground

@@ -3,7 +3,13 @@
 import shutil
 
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
+from polefuse.admin.cluster_client import ClusterClient
+from polefuse.config.configuration import Configuration
+from polefuse.config.revisions import compute_checksum, seal_revision
+from polefuse.config.site_edits import add_node
 from tests.support.process_cluster import Cluster, find_free_port, read_events
 from tests.support.server.histories import NAMES
 from tests.support.server.intersection_tables import write_intersection_table
@@ -18,6 +24,18 @@ def cluster(tmp_path):
         yield running
 
 
+def add_node_as_earlier_release(cluster):
+    """Without settings_revision, this takes the epoch's revision, and so abandons its change."""
+    site = cluster.directory.load_site()
+    added = seal_revision(add_node(site, "n3", "127.0.0.1", find_free_port(), 2), site)
+    added = replace(added, settings_revision=UNSET)
+    added = replace(added, lineage=(*added.lineage[:-1], compute_checksum(added)))
+    configuration = Configuration(added, cluster.directory.load_access())
+    client = ClusterClient(cluster.directory, "admin")
+    assert not client.push_configuration(site.nodes, configuration)
+    cluster.directory.save_site(added)
+
+
 def install_overlapping_copies(cluster, monkeypatch, *change):
     """Start new machines from backups that overlapped the site command change, and abandon it."""
     shutil.copytree(cluster.directory.path, cluster.path / "site-early")
@@ -29,8 +47,7 @@ def install_overlapping_copies(cluster, monkeypatch, *change):
     replace_directory(cluster, "site", "site-early")
     monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(cluster.path / "new-host"))
     install_copies(cluster, NAMES)
-    # This change takes the revision number of the epoch, which is then no later than the site.
-    cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}")
+    add_node_as_earlier_release(cluster)
 
 
 def test_change_before_the_restore_hides_no_epoch(cluster, monkeypatch):
@@ -47,7 +64,8 @@ def test_ids_of_an_abandoned_intersection_are_not_reused(cluster, monkeypatch):
     cluster.run_command("site", "add-intersections", write_intersection_table(cluster, "Oak", 0.02))
     added = cluster.site.get_intersection("Oak")
     assert cluster.site.sectors[0].removed_intersection_ids == (2,)
-    assert added.id != 2 and added.poles[0].id == pole_count + 2
+    assert cluster.site.sectors[0].removed_pole_ids == (pole_count, pole_count + 1)
+    assert added.id != 2 and min(pole.id for pole in added.poles) >= pole_count + 2
 
 
 def test_replay_passes_an_abandoned_removal(cluster, monkeypatch):
