@@ -41,4 +41,21 @@ The last row compares with the first, and shows that half of the problem remains
 
 **Cost.** Three times as many shards have one replica on that core, whose votes are slower. We did not measure that apart.
 
+## Leaving a contended core
+
+Moving roles takes one move per 4 s, and cannot move a vote. So a pinned worker that has waited in the run queue for a fifth of a second now uses all of its node's cores for 30 s.
+That time doubles, up to 16 minutes, while its core stays contended. The other workers stay pinned, and steal time does not count.
+
+We ran 200 intersections on one machine. One node had two workers on two cores, and a real-time process took 70% of one of them, in bursts of up to 42 ms, from 1 s on. Another node was killed at 5 s. The versions alternated, with 36,000 outcomes each.
+
+| | Late | Shed | Late after the first 3 s |
+|---|---|---|---|
+| Always pinned | 50, 300, 400 (invalid), 250 | 0, 250, 100, 50 | 50, 300, 400, 100 |
+| Unpinned from a tenth | 300, 0, 0 | 250, 0, 0 | None |
+| **From a fifth** | 50, 0 | 0, 0 | None |
+
+From a tenth, the second worker was unpinned too in all three runs, which gives up pinning altogether. From a fifth it never was. A fifth run of the first row did not start.
+
+**Cost.** Each new try of the core is another second of contention. **This was not run on separate machines,** where the other cores are busier, and where interrupts that are charged to the worker's own CPU time would not show as a wait.
+
 **Test.** `tests/server/test_cores.py`.

@@ -70,6 +70,22 @@ So the lasting lateness is gone at this load, and that of the takeover is not. T
 With all three nodes running, 500 intersections on one core each, and one node stopped for 60% of the time, `595a961e` had nothing late in three runs on the quiet machine.
 One valid run shed 950 of 180,000 results, the other shed none, and the third was invalid. No earlier version ran beside them; it had had 50 to 600 late outcomes.
 
+## Frames without uploads
+
+Traces of the late frames showed shards that returned to the relieved survivor. Its slow votes delay grants, so a single frame had no upload, the healthy owner counted as starved, and its back-off lasted 5 s.
+Just after a kill, it even named the dead node. Beside a slow member, starvation now takes five such frames in a row, so an owner that really is deaf keeps its shard 0.4 s longer.
+The counts are late outcomes of 4,800, over ten seeds in virtual time, with 70% stolen from 3 s before the kill.
+
+| Slices of up to | Before | Each frame judged two frames later | Five frames in a row (chosen) |
+|---|--:|--:|--:|
+| 28 ms | 26 | 0 | 10 |
+| 56 ms | 52 | 64 | 38 |
+
+The second design failed because those uploads were never sent. The test is `test_few_frames_without_uploads_do_not_return_the_frames_to_a_relieved_survivor`.
+
+**The onset is unchanged:** 248 of 1,800 outcomes are late when 70% of steal begins with the kill, and 200 of 6,000 when it begins later. In those traces, each turn of the slow survivor waits 50 to 120 ms, and even its abstains are late.
+With 80% stolen, the healthy member owns the frames and mostly abstains, and 27% are late all the same, because the votes alone do not fit. We found no rule that helps there.
+
 ## What failed
 
 - **An early close looked like an owner without uploads.** A radio spike then moved the shard to the slow member for a back-off. A frame that closes early is now judged two frames later, with its late uploads.

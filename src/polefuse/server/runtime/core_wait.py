@@ -35,7 +35,11 @@ class CoreWaitMeter:
         """Return the total wait so far. Its steal time, which is slow to read, may be cached."""
         if now_ns >= self._steal_read_ns + max_steal_age_ns:
             self._steal_ns, self._steal_read_ns = self._read_steal_ns(), now_ns
-        return self._steal_ns + int(os.pread(self._schedstat_descriptor, 128, 0).split()[1])
+        return self._steal_ns + self.read_queue_ns()
+
+    def read_queue_ns(self) -> int:
+        """Return the total time in the run queue, without steal time."""
+        return int(os.pread(self._schedstat_descriptor, 128, 0).split()[1])
 
     def _read_steal_ns(self) -> int:
         content = os.pread(self._stat_descriptor, _MAX_STAT_BYTES, 0)

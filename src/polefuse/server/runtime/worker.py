@@ -53,7 +53,8 @@ from polefuse.server.network.pole_socket import PoleSocket
 from polefuse.server.network.sockets import WorkerListeners
 from polefuse.server.network.tls import TlsContexts
 from polefuse.server.runtime.control import SupervisorChannel
-from polefuse.server.runtime.core_wait import read_runnable_ns
+from polefuse.server.runtime.core_wait import get_core_wait_meter, read_runnable_ns
+from polefuse.server.runtime.cores import CoreAffinity
 from polefuse.server.runtime.heap import (
     collapse_huge_pages,
     start_heap_maintenance,
@@ -88,6 +89,7 @@ class _Worker:
     ) -> None:
         self._history = history
         self._context = context
+        self._affinity = CoreAffinity(context.cores, index) if len(context.cores) > 1 else None
         self._drivers: dict[int, SectorDriver] = {}
         self._failed_drivers: list[SectorDriver] = []
         self._restart_times_s: dict[int, float] = {}  # by sector ID
@@ -381,6 +383,8 @@ class _Worker:
         self._check_access_revision()
         self._authorizer.expire_tokens()
         self._balancing.run_checks(self._check_count)
+        if self._affinity and (meter := get_core_wait_meter()):
+            self._affinity.update_affinity(time.monotonic_ns(), meter.read_queue_ns())
         if self._check_count % _CHECKS_PER_CLOCK_UPDATE == 0:
             self._publish_group_clock()
             if self._links.is_peer_missing:

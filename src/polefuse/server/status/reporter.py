@@ -15,8 +15,7 @@ from polefuse.logs import log_error, log_info, log_warning
 from polefuse.node_api.status import HostedSectorStatus, NodeStatus, ReplicaWork, WorkerStatus
 from polefuse.replication.interface import ReplicaStatus
 from polefuse.server.network.peer_links import PeerLinks
-from polefuse.server.runtime.cores import measure_core_seconds
-from polefuse.server.runtime.rate_meter import RateMeter
+from polefuse.server.runtime.cores import CoreUsageMeter
 from polefuse.server.runtime.scheduler import CHECK_INTERVAL_NS
 from polefuse.server.runtime.sector_driver import SectorDriver
 from polefuse.server.runtime.worker_configuration import WorkerConfiguration
@@ -59,7 +58,7 @@ class StatusReporter:
         self._is_ready = False
         self._expired_s = 0.0  # The workers with earlier reports have left a request unanswered.
         self._exchange = exchange
-        self._cpu_meter = RateMeter()
+        self._cpu_meter = CoreUsageMeter()
         self._links = links
         self._drivers = drivers
         self._logged_statuses: dict[int, ReplicaStatus] = {}  # by sector ID
@@ -134,7 +133,7 @@ class StatusReporter:
             pid=os.getpid(),
             is_ready=self._is_ready,
             usage=usage,
-            cpu_share=self._cpu_meter.measure_rate(time.monotonic(), measure_core_seconds()),
+            cpu_share=self._cpu_meter.measure_share(),
             peer_sent_bytes=self._links.sent_bytes,
             peer_dropped_message_count=self._links.dropped_message_count,
             peer_loss_count=self._links.loss_count,
