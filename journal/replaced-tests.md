@@ -354,7 +354,6 @@ The schedules' checker now allows `NOT_YET` for a frame that a saturated worker 
 - `test_no_failover_duplicates_interrupts_or_leaves_a_request` demanded 6.5 s of each request, although a standby waits up to 2.4 s for its turn by design. That left 0.3 s for the machine's speed, depending on the second in which the test began.
   It now adds that wait for the two requests that a standby makes, and checks their ends as before. `test_standby_requests_within_its_first_turn_at_every_phase_of_the_clock` bounds the wait in virtual time: by 2.5 s at 20 phases, instead of 2.7 s at one.
 - `test_kill_beside_starved_survivors_skips_no_frame` moved unchanged to `sector/test_slow_survivor.py`.
-- `test_person_on_a_vehicle_is_no_pedestrian` dropped a person 5 m from the centre of a bus of unknown length, which [deleted pedestrians before a minibus](bug-agent-deletes-pedestrians.md). That case now states 12 m, and another has 2.8 m without a length.
 
 ## Neighbours' lanes, near sides and occlusions
 

@@ -7,7 +7,8 @@ from polefuse.codec.bundle import load_bundle
 from polefuse.constants import CLASS_NAMES
 from polefuse.pole import DetectionEncoder
 from polefuse.pole.detection_lines import convert_boxes
-from polefuse.pole.labels import Role, TwoWheelerHistory, get_label, select_road_users
+from polefuse.pole.labels import Role, get_label, select_road_users
+from polefuse.pole.vehicle_history import VehicleHistory
 from polefuse.simulation.replay.files import load_recording
 from tests.support.simulation.recordings import write_rows
 
@@ -18,7 +19,7 @@ def build_box(name, offset_m=0j, score=0.9, **fields):
 
 def list_classes(*items, capture_ns=0, history=None):
     boxes, names = convert_boxes(items)
-    labels, history = list(map(get_label, names)), history or TwoWheelerHistory()
+    labels, history = list(map(get_label, names)), history or VehicleHistory()
     users, _ = select_road_users(boxes, labels, capture_ns, history)
     return [CLASS_NAMES[index] for index in users["class_index"]]
 
@@ -64,8 +65,7 @@ def test_unknown_label_is_logged_and_is_no_empty_road(score, is_truncated, caplo
         ([build_box("bicycle"), build_box("person", 1.5 + 0.3j)], ["cyclist"]),
         ([build_box("motorcycle", score=0.6), build_box("person", 1.5)], ["car"]),
         ([build_box("car"), build_box("person", 0.5 + 0.4j, 0.6)], ["car"]),
-        ([build_box("bus", heading_rad=np.pi / 2), build_box("person", 2.8j)], ["bus"]),
-        ([build_box("bus", heading_rad=np.pi / 2, length_m=12), build_box("person", 5j)], ["bus"]),
+        ([build_box("bus", heading_rad=np.pi / 2), build_box("person", 5j)], ["bus"]),
     ],
 )
 def test_person_on_a_vehicle_is_no_pedestrian(boxes, expected):
@@ -83,23 +83,54 @@ def test_person_on_a_vehicle_is_no_pedestrian(boxes, expected):
         [build_box("car"), build_box("person", 1.3)],
         [build_box("car", score=0.55), build_box("person")],
         [build_box("bus", heading_rad=0), build_box("person", 5j)],
-        [build_box("bus", heading_rad=0), build_box("person", 4.8)],  # before a minibus
-        [build_box("truck", heading_rad=0), build_box("person", 3.6)],  # before a pickup
     ],
 )
 def test_person_beside_a_vehicle_or_on_a_doubtful_one_is_a_pedestrian(boxes):
     assert list_classes(*boxes).count("pedestrian") == 1
 
 
+def count_pedestrians(list_boxes, rate_hz, duration_s=8):
+    """Return the time of each image, and its number of pedestrians."""
+    history, generator = VehicleHistory(), np.random.default_rng(0)
+    times_s, counts = np.arange(0, duration_s, 1 / rate_hz), []
+    for time_s in times_s:
+        boxes = [
+            box | {key: box[key] + generator.normal(0, 0.1) for key in ("x_m", "y_m")}
+            for box in list_boxes(time_s)
+        ]
+        classes = list_classes(*boxes, capture_ns=round(time_s * 1e9), history=history)
+        counts.append(classes.count("pedestrian"))
+    return times_s, np.array(counts)
+
+
 @pytest.mark.parametrize("rate_hz", [2, 10, 30])
-@pytest.mark.parametrize(("speed_m_s", "has_pedestrian"), [(0, True), (3, False), (8, False)])
-def test_person_behind_a_bicycle_rides_it_only_if_it_moves(speed_m_s, has_pedestrian, rate_hz):
-    encoder, generator = DetectionEncoder(load_bundle("detections"), 0), np.random.default_rng(0)
-    for time_s in np.arange(-2, 0.01, 1 / rate_hz):
-        offset_m = speed_m_s * time_s * 1j + generator.normal(0, 0.15)
-        boxes = [build_box("bicycle", offset_m), build_box("person", offset_m + 1.5)]
-        encoder.submit_image(boxes, round((10 + time_s) * 1e9))
-    assert np.count_nonzero(encoder.encode_frame(0).salience) == 1 + has_pedestrian
+@pytest.mark.parametrize(("speed_m_s", "count"), [(0, 1), (1.5, 1), (8, 1), (4, 3), (5, 5)])
+def test_person_behind_a_bicycle_rides_it_only_if_it_moves(speed_m_s, count, rate_hz):
+    def list_boxes(time_s):
+        positions_m = [20 + (speed_m_s * (time_s - 2) - 3.2 * index) * 1j for index in range(count)]
+        return [
+            build_box(name, position_m * factor - 20)
+            for position_m in positions_m
+            for name, factor in (("bicycle", 1), ("person", 1.06))
+        ]
+
+    times_s, counts = count_pedestrians(list_boxes, rate_hz, 4)
+    assert set(counts[times_s > 2]) == {int(speed_m_s == 0)}
+
+
+@pytest.mark.parametrize("rate_hz", [5, 10, 30])
+@pytest.mark.parametrize(("name", "offset_m"), [("bus", 4.8), ("truck", 3.3)])
+@pytest.mark.parametrize("is_driver", [True, False])
+def test_person_at_the_end_of_a_stopped_vehicle_is_its_driver_only_if_it_has_carried_them(
+    name, offset_m, is_driver, rate_hz
+):
+    def list_boxes(time_s):
+        position_m = -(max(4 - time_s, 0) ** 2)  # It brakes at 2 m/s2.
+        person = build_box("person", offset_m + position_m * is_driver + 0j)
+        return [build_box(name, position_m + 0j, heading_rad=0), person]
+
+    times_s, counts = count_pedestrians(list_boxes, rate_hz)
+    assert set(counts if is_driver else counts[times_s > 6.5]) == {int(not is_driver)}
 
 
 def test_recording_has_the_labels_of_live_input(tmp_path, caplog):

@@ -74,7 +74,7 @@ stop allows: 11 cm at 10 Hz, or 1 m at 2 Hz.
   have `is_incomplete`.
 - A pedestrian whose centre lies on a vehicle or cyclist with a score of 0.5 or more is part of it.
   A pedestrian that scores over 0.2 higher than a car, truck or bus is kept. Without `length_m`, a
-  body is as short as its class allows.
+  body that stands is as short as its class allows, except for people who have moved with it.
 - Each `bicycle` or `motorcycle` takes the nearest `person` as its rider, within 0.7 m across the
   line of sight and, unless it stands, up to 8% of the range further away. A bicycle without a rider
   is a cyclist too, so mask out bicycle racks.

@@ -42,10 +42,10 @@ from polefuse.pole.encoder import (
 from polefuse.pole.labels import (
     UNKNOWN_LABEL_WARNING,
     Role,
-    TwoWheelerHistory,
     get_label,
     select_road_users,
 )
+from polefuse.pole.vehicle_history import VehicleHistory
 from polefuse.wire.field_of_view import FieldOfView
 from polefuse.wire.long_range import MAX_LONG_RANGE_M
 
@@ -133,7 +133,7 @@ class DetectionEncoder:
         self._stamping_sensors: set[str] = set()  # their lines have stated a time
         self._image_indices: dict[str, int | None] = {}  # of each sensor's newest image
         self._fields_m: dict[str, FieldOfView] = {}  # by sensor
-        self._two_wheelers: dict[str, TwoWheelerHistory] = {}  # by sensor
+        self._histories: dict[str, VehicleHistory] = {}  # by sensor
         self._log_times_s: dict[str, float] = {}  # by message format
         self._fitted_sensors: dict[str, NoView] = {}  # their output before their first image
         self.service_state = ServiceState()
@@ -258,9 +258,9 @@ class DetectionEncoder:
         for name, label in zip(names, labels, strict=True):
             if label.role is Role.UNKNOWN:
                 self._log_warning(UNKNOWN_LABEL_WARNING, f"sensor {sensor!r:.60}", name)
-        history = self._two_wheelers.get(sensor) or TwoWheelerHistory()
+        history = self._histories.get(sensor) or VehicleHistory()
         if sensor in self._inputs:  # which limits the number of sensors
-            self._two_wheelers[sensor] = history
+            self._histories[sensor] = history
         users = select_road_users(boxes, labels, capture_ns, history)
         return SensorImage(sensor, capture_ns, *users)
 

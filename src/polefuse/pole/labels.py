@@ -5,7 +5,6 @@ The labels are those of COCO, KITTI and nuScenes. Live input and recordings both
 
 import functools
 import math
-from collections import deque
 from collections.abc import Sequence
 from enum import Enum, auto
 from typing import Final, NamedTuple
@@ -14,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.codec.detection_tokens import CLASS_SIZES_M, Detections
-from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN, SECOND_NS, TRUCK
+from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN, TRUCK
+from polefuse.pole.vehicle_history import VehicleHistory
 
 UNKNOWN_LABEL_WARNING: Final = (
     "%s: class %.60r is unknown. Its boxes are dropped, and from a score of 0.5 they make the "
@@ -30,12 +30,6 @@ _TWO_WHEELER_RADIUS_M: Final = 0.6
 # are across the line of sight, and along it as a share of the range.
 _MAX_RIDER_OFFSET_M: Final = 0.7
 _MAX_RIDER_RANGE_SHARE: Final = 0.08
-# The rider of a standing two-wheeler has a foot on the ground. It stands if this share of its
-# sensor's recent images, which span at least _MIN_STANDING_NS, has one near its position.
-_MIN_STANDING_SHARE: Final = 0.7
-_MIN_STANDING_NS: Final = SECOND_NS
-_HISTORY_NS: Final = 3 * SECOND_NS // 2
-_MAX_HISTORY_IMAGE_COUNT: Final = 128
 # By class, the length that a body of unknown size surely covers. A pickup is a truck to a detector.
 _MIN_LENGTHS_M: Final = np.array([3.5, 5.0, 6.0, 1.8, 0.6])
 # A vehicle box with a score this far below a pedestrian's may itself be the false one.
@@ -104,9 +98,11 @@ def _mark_role(labels: Sequence[Label], *roles: Role) -> NDArray[np.bool_]:
     return np.array([label.role in roles for label in labels], np.bool_)
 
 
-def _mark_covered(pedestrians: Detections, vehicles: Detections) -> NDArray[np.bool_]:
-    """Return whether each pedestrian's centre lies on the body of a motor vehicle or a cyclist."""
-    assumed_m = np.array([_MIN_LENGTHS_M, CLASS_SIZES_M[1]])[:, vehicles["class_index"]]
+def _mark_covered(
+    pedestrians: Detections, vehicles: Detections, class_lengths_m: NDArray[np.float64]
+) -> NDArray[np.bool_]:
+    """Return [pedestrian, vehicle]: whether the pedestrian's centre lies on the vehicle's body."""
+    assumed_m = np.array([class_lengths_m, CLASS_SIZES_M[1]])[:, vehicles["class_index"]]
     sizes_m = np.array([vehicles["length_m"], vehicles["width_m"]])
     lengths_m, widths_m = np.where(np.isnan(sizes_m), assumed_m, sizes_m)
     offsets_m = pedestrians["position_m"][:, None] - vehicles["position_m"]
@@ -117,37 +113,32 @@ def _mark_covered(pedestrians: Detections, vehicles: Detections) -> NDArray[np.b
     is_covered |= is_in_box & np.isfinite(vehicles["heading_rad"])
     is_credible = vehicles["score"] >= pedestrians["score"][:, None] - _MAX_SCORE_DEFICIT
     is_credible |= widths_m < 2 * _TWO_WHEELER_RADIUS_M  # a rider often has the higher score
-    return np.asarray((is_covered & is_credible).any(axis=1))
+    return np.asarray(is_covered & is_credible)
 
 
-class TwoWheelerHistory:
-    """The positions of the likely two-wheelers in one sensor's recent images."""
+def _mark_passengers(
+    people: Detections,
+    vehicles: Detections,
+    is_standing: NDArray[np.bool_],
+    history: VehicleHistory,
+) -> NDArray[np.bool_]:
+    """Return which people are on a vehicle.
 
-    def __init__(self) -> None:
-        self._images = deque[tuple[int, NDArray[np.complex128]]](maxlen=_MAX_HISTORY_IMAGE_COUNT)
-
-    def add_image(self, capture_ns: int, positions_m: NDArray[np.complex128]) -> None:
-        """Record the newest image, and forget those beyond _HISTORY_NS."""
-        while self._images and not 0 <= capture_ns - self._images[0][0] <= _HISTORY_NS:
-            self._images.popleft()
-        self._images.append((capture_ns, positions_m))
-
-    def mark_standing(self) -> NDArray[np.bool_]:
-        """Return which two-wheelers of the newest image stand."""
-        (first_ns, _), (last_ns, positions_m) = self._images[0], self._images[-1]
-        radii_m = _MAX_RIDER_OFFSET_M + _MAX_RIDER_RANGE_SHARE / 2 * np.abs(positions_m)
-        is_near = [
-            np.abs(positions_m[:, None] - others_m).min(axis=1, initial=math.inf) < radii_m
-            for _, others_m in self._images
-        ]
-        is_standing = np.mean(is_near, axis=0) >= _MIN_STANDING_SHARE
-        return np.asarray(is_standing & (last_ns - first_ns >= _MIN_STANDING_NS))
+    Beyond the shortest body of its class, a standing one has only those whom it has carried there.
+    """
+    is_inside = _mark_covered(people, vehicles, _MIN_LENGTHS_M)
+    is_at_end = _mark_covered(people, vehicles, CLASS_SIZES_M[0]) & ~is_inside
+    is_carried = history.mark_occupants(people["position_m"], is_at_end)
+    return np.asarray((is_inside | is_carried | is_at_end & ~is_standing).any(axis=1))
 
 
 def _mark_riders(
     people: Detections, two_wheelers: Detections, is_standing: NDArray[np.bool_]
 ) -> NDArray[np.bool_]:
-    """Return which people ride a two-wheeler. Each has at most one rider, the nearest person."""
+    """Return which people ride a two-wheeler. Each has at most one rider, the nearest person.
+
+    The rider of a standing one has a foot on the ground, and so is not projected beyond it.
+    """
     positions_m = two_wheelers["position_m"]
     offsets_m = (people["position_m"][:, None] - positions_m) * np.exp(-1j * np.angle(positions_m))
     max_shifts_m = _MAX_RIDER_RANGE_SHARE * np.abs(positions_m) * ~is_standing
@@ -163,7 +154,7 @@ def _mark_riders(
 
 
 def select_road_users(
-    boxes: Detections, labels: Sequence[Label], capture_ns: int, history: TwoWheelerHistory
+    boxes: Detections, labels: Sequence[Label], capture_ns: int, history: VehicleHistory
 ) -> tuple[Detections, bool]:
     """Return the road users among one image's boxes, and whether a likely one may be missing.
 
@@ -184,12 +175,12 @@ def select_road_users(
     is_likely_missing, is_likely = is_likely & is_missing, is_likely & is_kept
     is_pedestrian = is_kept & (boxes["class_index"] == PEDESTRIAN)
     is_vehicle = is_kept & is_likely & ~is_pedestrian
-    is_two_wheeler = is_likely & _mark_role(labels, Role.BICYCLE, Role.MOTORCYCLE)
-    history.add_image(capture_ns, boxes["position_m"][is_two_wheeler])
+    is_standing = history.add_image(capture_ns, boxes["position_m"][is_vehicle])
     if is_pedestrian.any() and is_vehicle.any():
-        is_kept[is_pedestrian] = ~_mark_covered(boxes[is_pedestrian], boxes[is_vehicle])
-        is_person = is_pedestrian & _mark_role(labels, Role.PERSON)
-        if is_person.any() and is_two_wheeler.any():
-            two_wheelers = boxes[is_two_wheeler], history.mark_standing()
+        people, vehicles = boxes[is_pedestrian], boxes[is_vehicle]
+        is_kept[is_pedestrian] = ~_mark_passengers(people, vehicles, is_standing, history)
+        is_two_wheeler = _mark_role(labels, Role.BICYCLE, Role.MOTORCYCLE)[is_vehicle]
+        if (is_person := is_pedestrian & _mark_role(labels, Role.PERSON)).any():
+            two_wheelers = vehicles[is_two_wheeler], is_standing[is_two_wheeler]
             is_kept[is_person] &= ~_mark_riders(boxes[is_person], *two_wheelers)
     return boxes[is_kept], bool(is_likely_missing.any())
