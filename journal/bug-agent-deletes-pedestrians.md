@@ -4,7 +4,7 @@
 
 **Causes.** Without `length_m`, a truck covered 8 m and a bus 12 m; fusion had made [the same mistake](bug-vehicle-deleted-beside-van.md). And any `person` up to 8% of the range behind a two-wheeler was its rider, because feet on pedals project beyond it.
 
-**Fix.** One image cannot tell these cases from a driver or a rider, so the agent follows each sensor's vehicles. One that has stood for 1.5 s covers only the shortest body of its class, and the people whom it has carried for 2.5 m.
+**Fix.** One image cannot tell these cases from a driver or a rider, so the agent follows each sensor's vehicles. One that has stood for 1.2 s covers only the shortest body of its class, and the people whom it has carried for 2.5 m.
 Its rider has a foot on the ground, so the allowance for pedals ends too. The tester's scenes then missed nobody.
 
 **The first fix made two new bugs,** which another tester model found within ten minutes. It shortened moving bodies too, so the driver of a full-size bus was a pedestrian, with an alarm in 273 of 550 results.

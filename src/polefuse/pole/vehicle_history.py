@@ -13,10 +13,10 @@ Points = NDArray[np.complex128]
 _MAX_STEP_M: Final = 2.5  # between two images; a faster vehicle starts a new track in each
 _TRACK_TIMEOUT_NS: Final = SECOND_NS
 _MAX_MISSED_TRACK_COUNT: Final = 512
-_SMOOTHING_NS: Final = SECOND_NS // 2
+_SMOOTHING_NS: Final = 3 * SECOND_NS // 10
 # A vehicle stands once its smoothed position has stayed within this radius for this long.
 _STANDING_RADIUS_M, _STANDING_RANGE_SHARE = 0.4, 0.02
-_MIN_STANDING_NS: Final = 3 * SECOND_NS // 2
+_MIN_STANDING_NS: Final = 12 * SECOND_NS // 10
 # A person is an occupant once the vehicle has carried them this far at about one offset.
 _MIN_CARRIED_M, _MAX_OFFSET_ERROR_M = 2.5, 0.8
 _TRACK: Final = np.dtype(
@@ -60,7 +60,7 @@ class VehicleHistory:
         new["anchor_ns"][has_moved] = capture_ns
         self._tracks = np.concatenate([new, old[is_missed][:_MAX_MISSED_TRACK_COUNT]])
         self._is_standing = capture_ns - new["anchor_ns"] >= _MIN_STANDING_NS
-        return self._is_standing
+        return np.asarray(self._is_standing)
 
     def mark_occupants(self, people_m: Points, is_near: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Return [person, vehicle]: whether it has carried them. is_near limits the pairs."""
