@@ -16,7 +16,9 @@ An unmapped crosswalk may lie up to 13 m beyond the outermost lane of the cross 
 
 The first attempt counted everyone who crosses mid-block, and the second followed tracks that drift.
 
+A tester model then showed that U-turns at a median opening 28 m out counted too, and a driveway at 21 m sometimes. A U-turn must now come within 24 m, and the lines within 17 m. The table predates that.
+
 **Cost.** Four more false turns in 8,512, in a world without wide turns. The one that we traced was an ID that jumped backwards along a queue.
 Without a map, a distant crossing is still missed in a minute without traffic in the outer lanes.
 
-**Tests.** `test_wide_right_turn_is_counted_once`, `test_only_turns_between_the_legs_count_outside_the_intersection` and `test_distant_crossing_counts_only_beside_a_wide_street`.
+**Tests.** `test_wide_right_turn_is_counted_once`, `test_turn_before_the_intersection_is_not_counted`, `test_only_turns_between_the_legs_count_outside_the_intersection` and `test_distant_crossing_counts_only_beside_a_wide_street`.

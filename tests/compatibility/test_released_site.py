@@ -17,6 +17,8 @@ from polefuse.config.revisions import compute_checksum, is_decided
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.server.configuration.files import StoredConfiguration
+from polefuse.storage.frame_set import FrameSet
+from polefuse.storage.saved_replica import SavedReplica
 from tests.support.archives import extract_archive
 from tests.support.process_cluster import Cluster, find_free_port, wait_until
 from tests.support.server.histories import restart_nodes
@@ -166,6 +168,15 @@ def test_released_backup_restores_results_and_revocations(tmp_path, version):
         assert {cluster.fetch(url, "/v1/site", headers)[0] for url in cluster.get_urls()} == {401}
 
 
+def has_stored_its_loss(path):
+    """An import needs a node without lag, whose files hold the lost frames."""
+    replica = SavedReplica(path)
+    stored = FrameSet(replica.manifest.stored_bounds)
+    return bool(replica.manifest.lost_bounds) and stored.covers(
+        replica.epochs[0].first_frame, replica.manifest.lost_bounds[-1] + 1
+    )
+
+
 @pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "01a55688", "0.4.0"])
 def test_released_volumes_are_imported(tmp_path, version):
     cluster = ReleasedCluster(tmp_path, version)
@@ -178,6 +189,8 @@ def test_released_volumes_are_imported(tmp_path, version):
             cluster.start_node(name)
         cluster.wait_until_ready("/healthz")
         cluster.run_command("site", "restore", "--keep-credentials", "--yes", "--without-data")
+        paths = [*(tmp_path / names[0]).glob("sector-*")]
+        wait_until(lambda: all(map(has_stored_its_loss, paths)))
         with restart_nodes(cluster, names[:1]):
             volumes = (f"--volume={tmp_path / name}-volume" for name in names)
             cluster.run_command("import-volume", *volumes, "--data", tmp_path / names[0])

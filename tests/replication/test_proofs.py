@@ -24,7 +24,7 @@ from tests.support.replication.clock_steps import (
     take_backups,
 )
 from tests.support.replication.recovery import build_cluster, read_frame
-from tests.support.replication.scripted_schedules import build_change, build_fault
+from tests.support.replication.scripted_schedules import build_change, build_fault, disable_load
 
 NODES = (0, 1, 2)
 _STEP_NS = 100_000
@@ -40,7 +40,9 @@ _STEP_NS = 100_000
         pytest.param(ScheduleKind.COMPOUND, 131000003, id="a volume returns with an outage"),
     ],
 )
-def test_outcome_with_a_surviving_vote_is_not_lost(kind, seed):
+def test_outcome_with_a_surviving_vote_is_not_lost(monkeypatch, kind, seed):
+    assert check_seed(seed, kind)[0] == {}
+    disable_load(monkeypatch)
     assert check_seed(seed, kind)[0] == {}
 
 

@@ -19,7 +19,12 @@ from polefuse.storage.values import Epoch, EpochSettings
 from tests.support.replication.clock_steps import build_restart
 from tests.support.replication.planted_faults import allow_one_confirmer
 from tests.support.replication.recovery import build_cluster, get_status_at, read_frame, run_cluster
-from tests.support.replication.scripted_schedules import FORGOTTEN_EPOCH, build_change, build_fault
+from tests.support.replication.scripted_schedules import (
+    FORGOTTEN_EPOCH,
+    build_change,
+    build_fault,
+    disable_load,
+)
 from tests.support.replication.site_changes import (
     accept_losses,
 )
@@ -212,7 +217,9 @@ def test_owner_that_lacks_the_site_file_yields_until_it_has_it():
     assert get_status_at(cluster, 17, 1).owner_node == 0
 
 
-def test_missed_epoch_that_a_later_one_has_ended_uses_one_budget():
+def test_missed_epoch_that_a_later_one_has_ended_uses_one_budget(monkeypatch):
+    assert check_seed(131000052)[0] == {}
+    disable_load(monkeypatch)
     assert check_seed(131000052)[0] == {}
 
 

@@ -13,9 +13,10 @@ from tests.support.sector_cluster import Cluster, list_overruns, start_cluster
 
 
 @pytest.fixture(autouse=True)
-def _allow_one_confirmer(monkeypatch):
+def _allow_one_confirmer(monkeypatch, request):
     allow_one_confirmer(monkeypatch)
-    disregard_hellos(monkeypatch)
+    if request.node.callspec.params.get("frame_count") == 32:  # The poles' hellos take longer.
+        disregard_hellos(monkeypatch)
 
 
 def isolate_node(cluster, node):

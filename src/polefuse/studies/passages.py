@@ -32,10 +32,12 @@ COUNTING_LINE: Final = np.dtype(
 MAX_COMPLETION_FRAMES: Final = 60
 _INNER_RADIUS_M: Final = 20.0
 _OUTER_RADIUS_M: Final = 26.0
-# A turn in a slip lane or at a wide median stays outside _INNER_RADIUS_M. It counts if both of its
-# streets lead into that circle, and it crosses this one.
+# A turn in a slip lane or at a wide median stays outside _INNER_RADIUS_M. It counts if it crosses
+# this circle twice, in lanes within _MAX_LANE_OFFSET_M of the centre, which excludes driveways.
 _WIDE_OUTER_RADIUS_M: Final = 38.0
+_MAX_LANE_OFFSET_M: Final = 17.0
 _MAX_WIDE_TURN_COSINE: Final = math.cos(math.radians(45))
+_MAX_U_TURN_COSINE, _MAX_U_TURN_RADIUS_M = math.cos(math.radians(135)), 24.0
 # A trajectory that starts or ends inside _OUTER_RADIUS_M must show this much of the passage.
 _MIN_APPROACH_M, _MIN_DEPARTURE_M, _CENTRE_RADIUS_M = 2.0, 6.0, 7.0
 _MIN_TRAVEL_M: Final = 12.0
@@ -131,7 +133,8 @@ def _is_counted(samples: Rows, entry: int, last: int, is_wide: bool) -> bool:
     """Return whether the samples from entry to last are a passage or, with is_wide, a wide turn."""
     if last - entry < 2:
         return False
-    is_inside = _get_radius(samples[_find_closest_sample(samples, entry, last)]) < _INNER_RADIUS_M
+    radius_m = _get_radius(samples[_find_closest_sample(samples, entry, last)])
+    is_inside = radius_m < _INNER_RADIUS_M
     if is_inside == is_wide or not _is_passage(samples, entry, last):
         return False
     entry_rad, exit_rad = (
@@ -141,8 +144,10 @@ def _is_counted(samples: Rows, entry: int, last: int, is_wide: bool) -> bool:
     offset_m = max(
         _measure_offset(samples[entry], entry_rad), _measure_offset(samples[last], exit_rad)
     )
-    is_turn = math.cos(exit_rad - entry_rad) < _MAX_WIDE_TURN_COSINE
-    return is_inside or (is_turn and offset_m < _INNER_RADIUS_M)
+    cosine = math.cos(exit_rad - entry_rad)
+    is_turn = cosine < _MAX_WIDE_TURN_COSINE and offset_m < _MAX_LANE_OFFSET_M
+    is_mid_block = cosine < _MAX_U_TURN_COSINE and radius_m > _MAX_U_TURN_RADIUS_M
+    return is_inside or (is_turn and not is_mid_block)
 
 
 @internal_kernel

@@ -1,6 +1,7 @@
 """Schedules that several tests use. Times are in seconds."""
 
 from polefuse.constants import SECOND_NS
+from polefuse.simulation.schedules import schedule
 from polefuse.simulation.schedules.schedule import (
     Change,
     DiskState,
@@ -9,6 +10,12 @@ from polefuse.simulation.schedules.schedule import (
     Schedule,
     build_partition,
 )
+
+
+def disable_load(monkeypatch):
+    """Draw no busy or saturated workers, as before the schedules had them."""
+    monkeypatch.setattr(schedule, "_BUSY_SHARE", 0)
+    monkeypatch.setattr(schedule, "_SATURATED_SHARE", 0)
 
 
 def build_fault(at_s, duration_s, kind, node, amount=0, disk=DiskState.POWER_LOSS):
