@@ -32,3 +32,19 @@ The 4% of duplicates where one pole always mislabels are the known issue `always
 
 **A second attempt,** the [test for second slots](bug-intermittent-second-box-duplicates-people.md), lowered those duplicates from 5.4% to 2.2% in 30 sites, which still exceeds the test's 0.5%.
 The vehicle that leaves the last view is [fixed](bug-departed-road-user-stays-published.md).
+
+
+**A third attempt** traced the duplicates on 280 seeds, and found two causes.
+
+- A new slot with two to five tokens extrapolates their noise, but was compared as if it were their mean. Its filter's variance now counts, at first by half.
+- In 2 of 200 new seeds, a split in the first second lasted for the whole run, even with the slots 0.2 m apart. A split has the most evidence for two bodies, and without a common sensor nothing lowered it.
+  For a pedestrian and a cyclist, overlapping positions now do, and distinct ones restore it.
+
+| | Before | First change | Both |
+|---|--:|--:|--:|
+| Duplicates on seeds 4811 to 4890, of 8,000 results | 6 | 0 | |
+| On seeds 5000 to 5199, of 20,000 | 204 | 198 | 41 |
+| A real pair merged, percent: 0.8 m apart with 0.3 m of noise | 25 | | 13 |
+| 1 m and 0.5 m | 45 | | 36 |
+
+The false split itself remains, for under 2 s, so `always_mislabels` stays open with those two seeds.

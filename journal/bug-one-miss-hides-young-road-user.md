@@ -17,3 +17,6 @@ so that also held for a road user in twenty images. Besides, such a detector mis
 **Still open** (`misses_and_clutter`, seed 71061). Most remaining sites have sensors of 2 to 3 Hz or 0.5 m of noise. They were not analysed one by one.
 
 **Test.** `test_random_site_with_misses_and_clutter_publishes_its_traffic`.
+
+**A later trace** of the 2 Hz site of `misses_and_clutter` (seed 71061) found no further defect. Its sensors score 0.5 to 0.55, and nearly every missed road user was absent from the newest image of the only sensor that saw it.
+The braking car was absent from five images in a row, and its prediction was 3 m off before its score fell below 0.5. No change was made.

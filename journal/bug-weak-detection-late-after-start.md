@@ -15,3 +15,7 @@ velocity of over 3 m/s, and it kept that course as its heading. Ignoring such a 
 5.0 instead of 4.5 per 100 in the first 30 s of `benchmarks.detection_recording`, and raised the error of 81 external scenes from 2.8 to 2.9%. The prior is 0.035 again.
 
 **Test.** `test_weak_standing_car_is_published_within_0_6_s_after_a_start`, which is expected to fail.
+
+**Fixed** once [near-side boxes](bug-near-side-of-long-vehicles.md) no longer swung: the prior is 0.015, and the test is in `tests/sector/test_weak_standing_cars.py`.
+It costs false objects in the first half minute after all replicas restart: 4.5 and 5.4 per 100 instead of 3.9 and 5.0 on two of `benchmarks.detection_recording`'s recordings, and 34 instead of 29 on one run of unfitted PETS.
+The error of 50 external scenes went from 2.26 to 2.30%.

@@ -53,3 +53,14 @@ The last step trades a few false alarms in a turn for earlier warnings.
 
 A takeover still costs about 0.2 s of warning. For starts, even the old owner's exact modes did not restore it; the cause is not traced further.
 The test is `tests/known_issues/test_late_takeover.py`. The existence model's sensor statistics and the delay jitter are not handed over.
+
+A later trace found the cause for starts. The old owner needs about 0.8 s to recognize one, and meanwhile publishes the car as standing, with a position variance far above the filter's.
+The new owner therefore takes the first metre for a correction of the position. Cells are mean alarm frames of ten seeds, against 8.6 without a takeover.
+
+| A steady standing seed has | Takeover 2 s before the contact | 1.5 s | 1.2 s | 0.9 s |
+|---|--:|--:|--:|--:|
+| A quarter of the published variance (shipped) | 7.5 | 6.3 | 4.8 | 4.2 |
+| 3% of it | 7.5 | 6.4 | 5.8 | 4.2 |
+| And 15% in the accelerating mode | 7.4 | 6.3 | 6.6 | 4.2 |
+
+That helps at one instant only, and would let poles' lasting offsets start every waiting car, which I did not measure. It did not ship. The evidence for a start is in no result, so the standby needs the filter's state or the last second's tokens.

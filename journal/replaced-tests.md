@@ -358,6 +358,7 @@ The schedules' checker now allows `NOT_YET` for a frame that a saturated worker 
 ## Neighbours' lanes, near sides and occlusions
 
 - `test_car_in_a_lane_that_only_the_neighbour_sees_is_published` passes, as a case of `test_parallel_lane_that_only_the_neighbour_sees_is_no_survey_error`, which also limits false cars. Sparse traffic is a new expected failure.
+- `test_weak_standing_car_is_published_within_0_6_s_after_a_start` moved to `sector/test_weak_standing_cars.py`. The case of `test_pedestrian_that_one_pole_always_mislabels_is_never_listed_twice` passes, in `fusion/test_ambiguous_detections.py`, and the expected failure has two new seeds.
 - `test_cameras_that_report_the_near_corner_of_long_vehicles_place_them_right` moved to `fusion/test_near_sides.py`, and `test_hidden_vehicles.py` to `sector/`, with the same assertions.
 
 ## Restores and duplicates

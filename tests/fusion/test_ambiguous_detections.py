@@ -8,6 +8,7 @@ import pytest
 
 from polefuse.constants import BUS, CAR, CLASS_NAMES, CYCLIST, PEDESTRIAN, TRUCK
 from tests.support.fusion.ambiguous_detections import (
+    count_mislabelled_duplicates,
     count_objects_from_disjoint_views,
     create_adjacent_pair_site,
     create_path,
@@ -388,3 +389,13 @@ def test_pedestrian_that_one_pole_always_mislabels_is_published_once():
         site = DisagreeingSite(Case(seed, duration_s=10, noise_m=0.5), users, change_labels)
         counts = site.count_errors(10)
         assert counts["false"] <= ERROR_LIMITS["false"] * counts["road_user"], f"seed {seed}"
+
+
+@pytest.mark.parametrize("seed", [4829, 4853, 4878])
+def test_pedestrian_that_one_pole_always_mislabels_gets_no_second_slot(seed):
+    assert not count_mislabelled_duplicates(seed)
+
+
+@pytest.mark.parametrize("seed", [5080, 5106])
+def test_false_split_of_a_mislabelled_pedestrian_ends_within_3_s(seed):
+    assert count_mislabelled_duplicates(seed) < 30

@@ -2,22 +2,20 @@
 
 import numpy as np
 
-from polefuse.constants import CAR, PEDESTRIAN
+from polefuse.constants import CAR
 from polefuse.fusion.vehicle_boxes.reference_points import NEAR_CORNER
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
 from tests.support.fusion.ambiguous_detections import (
+    count_mislabelled_duplicates,
     count_objects_from_disjoint_views,
     create_adjacent_pair_site,
-    create_path,
 )
 from tests.support.fusion.calibration import fuse_batches, simulate_world
 from tests.support.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.support.fusion.detection_sweep import (
-    DisagreeingSite,
     check_site,
 )
 from tests.support.fusion.near_sides import LIMITS, create_near_side_site, create_turning_bus_site
-from tests.support.fusion.signal_traffic import RoadUser
 from tests.support.known_issues import check_precondition, mark_known_issue
 from tests.support.simulation.virtual_run import compute_report
 
@@ -84,11 +82,6 @@ def test_near_corners_of_a_turning_bus_are_corrected():
     assert counts["missed"] + counts["false"] + counts["misplaced"] <= 0.02 * counts["road_user"]
 
 
-@mark_known_issue("about one of 25 such pedestrians is briefly listed twice")
+@mark_known_issue("noise can split it in its first second, for up to 2 s")
 def test_pedestrian_that_one_pole_always_mislabels_is_never_listed_twice():
-    def change_labels(is_first, detections):
-        return [item | {"class": "cyclist"} if is_first else item for item in detections]
-
-    users = [RoadUser(PEDESTRIAN, 1, 0, create_path(-6 - 15j, 1.4))]
-    site = DisagreeingSite(Case(4829, duration_s=10, noise_m=0.5), users, change_labels)
-    assert not site.count_errors(10)["false"]
+    assert not any(count_mislabelled_duplicates(seed) for seed in (5080, 5106))

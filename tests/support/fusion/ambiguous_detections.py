@@ -50,3 +50,14 @@ def measure_merged_share(spacing_m):
     sites = [DisagreeingSite(Case(seed, noise_m=0.3), users, hide_user) for seed in range(10)]
     outcomes = [item for site in sites for item in site.run_frames(150)[10:]]
     return np.mean([(item.objects.scores >= 0.5).sum() < 2 for item in outcomes])
+
+
+def count_mislabelled_duplicates(seed):
+    """Count the false objects in 10 s of a pedestrian whom one of four poles calls a cyclist."""
+
+    def change_labels(is_first, detections):
+        return [item | {"class": "cyclist"} if is_first else item for item in detections]
+
+    users = [RoadUser(PEDESTRIAN, 1, 0, create_path(-6 - 15j, 1.4))]
+    site = DisagreeingSite(Case(seed, duration_s=10, noise_m=0.5), users, change_labels)
+    return site.count_errors(10)["false"]

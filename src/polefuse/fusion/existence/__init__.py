@@ -25,7 +25,7 @@ Term | Meaning
   lower for a slot that the sensor has often missed and found again. A lost or ungranted image adds
   nothing.
 - θ, θ₂: 0 and -0.75, which are scores of 0.5 and 0.32. θ is lower for a sensor whose road users
-  score low. Both rise to at most 0.6 for a sensor with many false detections, but only where a
+  score low. Both rise to at most 0.45 for a sensor with many false detections, but only where a
   sensor that misses the slot has seen road users of its group.
 - h: 0.4 / (1 + (age / 4 s)²), since a source that has lasted seldom ends in a given image.
 
@@ -41,7 +41,7 @@ must fit that no worse than keeping pace, and clearly better if it may be a cycl
 against an echo also where the other sensors have seen no traffic.
 
 A road user whom one sensor steadily scores at 0.5 or more is therefore published where no other
-sensor can see, and from about 0.7 anywhere. That takes two or three images, or up to about 12 s if
+sensor can see, and from about 0.7 anywhere. That takes two or three images, or up to about 10 s if
 it stands and the sensor has transient sources with similar scores.
 
 What is learned
@@ -92,7 +92,8 @@ sensors' scatter and persistent errors, and 0.15 s of travel is free.
   has `duplicate_of` from B - J > -2, or if no sensor follows both and they may be the two ends of a
   vehicle whose axis is unknown.
 - One slot is split if two of its sensors' mean positions give B < -0.5. Vehicles are split only
-  while they stand, because two that drive in lockstep are less likely than a wrong survey.
+  while they stand, because two that drive in lockstep are less likely than a wrong survey. A
+  pedestrian and a cyclist that were split lose J again while their slots overlap.
 
 With feature tokens, `neighbours` removes a slot whose poles stay disjoint from those of a stronger
 one. With any tokens, it removes a vehicle inside another. A detected one stays if only the other's

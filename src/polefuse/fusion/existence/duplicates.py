@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from polefuse.constants import BUS, CAR
+from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN
 from polefuse.fusion.existence.bodies import Body, compare_bodies
 from polefuse.fusion.existence.sensors import (
     get_bias_variance,
@@ -22,6 +22,7 @@ from polefuse.fusion.grid import find_neighbours
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import (
     ENTRY,
+    NO_CLASS,
     SENSORS_PER_POLE,
     VX,
     VY,
@@ -52,6 +53,9 @@ _SPACING_SHARE_RANGE: Final = 0.25
 _SINGLE_WEIGHT: Final = 0.6  # misses are not independent
 _MAX_SINGLE_PROBABILITY: Final = 0.7
 _MIN_FLAGGED_LOG_ODDS: Final = -2.0
+# Per frame, for slots whose log-odds of one body are above the first limit, or below the second.
+_OVERLAP_LOG_ODDS, _GAP_LOG_ODDS = 1.8, 0.5
+_OVERLAP_EVIDENCE, _GAP_EVIDENCE = 0.7, 0.2
 _MIN_QUEUE_SPACING_M: Final = 5.0  # between the centres of a car and the shortest bus
 
 
@@ -67,7 +71,11 @@ def _get_body(state: ModelState, slot: Record, index: int) -> Body:
     view = state.views[index, belief.owner_index]
     variance_m2 = view.scatter_m2 / min(max(belief.token_count, 1), _MAX_AVERAGED_COUNT)
     variance_m2 += get_bias_variance(state.sensors[view.sensor_row], state.parameters[0])
-    variance_m2 += state.parameters[0].filter_variance_share * _sum_variances(slot, X)
+    share = state.parameters[0].filter_variance_share
+    if belief.seed_class_index == NO_CLASS:
+        youth = max(1 - belief.token_count / _MAX_AVERAGED_COUNT, 0.0)
+        share += state.parameters[0].young_variance_share * youth
+    variance_m2 += share * _sum_variances(slot, X)
     return Body(
         get_position(slot), variance_m2, estimate.class_index, estimate.length_m, estimate.width_m
     )
@@ -191,6 +199,20 @@ def remove_if_enclosed(workspace: Workspace, state: ModelState, index: int) -> N
 
 
 @internal_kernel
+def _review_split(slot: Record, other: Record, belief: Record, body_log_odds: float) -> float:
+    """Return the evidence of their positions for a pedestrian and a cyclist that no sensor shares.
+
+    Noise can split one mislabelled road user, and no image would ever contradict that.
+    """
+    classes = slot.estimate.class_index, other.estimate.class_index
+    if min(classes) != CYCLIST or max(classes) != PEDESTRIAN:
+        return 0.0
+    if body_log_odds > _OVERLAP_LOG_ODDS:
+        return -_OVERLAP_EVIDENCE
+    return _GAP_EVIDENCE if body_log_odds < _GAP_LOG_ODDS and belief.distinct_evidence > 0 else 0.0
+
+
+@internal_kernel
 def update_duplicate(workspace: Workspace, state: ModelState, index: int) -> int:
     """Set slot index's duplicate_log_odds and duplicate_index. Return its likeliest original."""
     slots, grid, frame = workspace.table.slots, workspace.grid, workspace.table.counters[0].frame
@@ -216,14 +238,15 @@ def update_duplicate(workspace: Workspace, state: ModelState, index: int) -> int
     evidence = parameters.separate_evidence * (belief.hit_frame == frame)
     if original_index != NO_SLOT:
         evidence = _compare_images(workspace, state, index, original_index)
-        # Two vehicles cannot overlap, however far apart their slots once were.
-        class_index = max(slot.estimate.class_index, slots[original_index].estimate.class_index)
-        if (
-            class_index <= BUS
-            and log_odds > 0
-            and not _has_common_sensor(state, index, original_index)
-        ):
-            belief.distinct_evidence = min(belief.distinct_evidence, 0.0)
+        if not _has_common_sensor(state, index, original_index):
+            original = slots[original_index]
+            evidence += _review_split(slot, original, belief, log_odds)
+            # Two vehicles cannot overlap, however far apart their slots once were.
+            if (
+                max(slot.estimate.class_index, original.estimate.class_index) <= BUS
+                and log_odds > 0
+            ):
+                belief.distinct_evidence = min(belief.distinct_evidence, 0.0)
     evidence = max(belief.distinct_evidence + evidence, parameters.min_distinct_evidence)
     belief.distinct_evidence = min(evidence, parameters.max_distinct_evidence)
     log_odds -= belief.distinct_evidence

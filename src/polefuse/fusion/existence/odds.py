@@ -138,6 +138,9 @@ def _compute_brief_odds(state: ModelState, belief: Record, owner: Record) -> flo
     birth_rate = parameters.standing_birth_rate
     birth_rate += get_initial_birth_rate(sensor, parameters) / parameters.transient_lifetime_s
     evidence -= belief.corroboration + belief.motion_evidence
+    evidence -= (
+        belief.is_confident * (_get_lifetime_s(belief) / parameters.confident_lifetime_s) ** 2
+    )
     ratio = _convert_to_odds(evidence - _get_lifetime_s(belief) / parameters.transient_lifetime_s)
     return float(clutter_odds + ratio * get_transient_rate(sensor, parameters) / birth_rate)
 

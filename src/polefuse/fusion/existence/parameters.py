@@ -26,7 +26,7 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
 
     # What is assumed of a sensor until it has been learned.
     prior_clutter_count: Positive = 0.3  # per image
-    prior_transient_rate: Positive = 0.035
+    prior_transient_rate: Positive = 0.015
     prior_real_log_odds: LogOdds = 1.5
     prior_false_log_odds: LogOdds = -0.7
     prior_false_weight: Positive = 3.0
@@ -45,6 +45,8 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     single_token_odds: Positive = 1.5
     mispairing_odds: Positive = 3.0
     transient_lifetime_s: Positive = 3.0
+    # From about this age, a transient source that a sensor is confident of ends ever sooner.
+    confident_lifetime_s: Positive = 5.0
 
     # A permanent source scores below a threshold: the evidence against it is score_slope per unit
     # above. That is 0, or threshold_margin below the sensor's road users if they score lower.
@@ -56,7 +58,7 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     shared_threshold: LogOdds = -0.75
     # Both thresholds rise to at most max_threshold_shift for a sensor that has had several times
     # threshold_false_count false detections, from about threshold_miss_evidence.
-    max_threshold_shift: Positive = 0.6
+    max_threshold_shift: Positive = 0.45
     threshold_false_count: Positive = 8.0
     threshold_miss_evidence: Positive = 0.33
 
@@ -111,6 +113,7 @@ class ExistenceParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     body_length_share: Positive = 0.75
     axis_sigma_rad: Positive = 0.1
     filter_variance_share: Positive = 0.02
+    young_variance_share: Positive = 0.5  # of a new slot, whose velocity extrapolates its errors
     # For two bodies, from an image with both slots, or a frame in which they are clearly apart.
     # The first is joint_weight times a log-likelihood ratio, less up to twice spacing_evidence.
     joint_weight: Positive = 0.7
