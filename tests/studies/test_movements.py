@@ -237,6 +237,27 @@ def test_lanes_of_a_map_name_the_exits(tmp_path, movements, turns_deg, expected)
     assert [movement for _, movement, _ in passages] == expected
 
 
+@pytest.mark.parametrize(
+    ("movements", "turns_deg", "expected"),
+    [
+        (["right"], [-4], ["through"]),
+        (["left"], [4], ["through"]),
+        (["left", "right"], [90, -4], ["left", "through"]),
+        (["right"], [-30], ["right"]),
+    ],
+)
+def test_map_with_only_a_turning_lane_keeps_the_straight_exit(
+    tmp_path, movements, turns_deg, expected
+):
+    lane = build_feature("lane", build_rectangle(3.5, -100, 7, -10), movements=movements)
+    content = format_collection([*build_south_approach(), lane], polefuse_map_version=1)
+    scene = Scene()
+    for index, turn_deg in enumerate(turns_deg):
+        scene.add_user(START + 100 * index, build_path(turn_deg), turn_deg=90)
+    passages = list_passages(tmp_path, scene, map_content=content.encode())
+    assert [movement for _, movement, _ in passages] == expected
+
+
 def test_approach_of_a_map_is_an_exit_without_traffic(tmp_path):
     approach = build_feature("approach", build_rectangle(10, 0, 200, 7))
     content = format_collection([approach], polefuse_map_version=1)

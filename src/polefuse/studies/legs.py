@@ -78,8 +78,17 @@ def match_legs(legs: Sequence[Leg], bearings_deg: NDArray[Any]) -> list[Leg]:
     ]
 
 
-def name_turn(legs: Iterable[Leg], entry: Leg, exit_: Leg, declared: Collection[str] = ()) -> str:
-    """Return the movement from entry to exit_. declared are those of entry's lanes in the map."""
+def name_turn(
+    legs: Iterable[Leg],
+    entry: Leg,
+    exit_: Leg,
+    declared: Collection[str] = (),
+    has_unmapped_lane: bool = False,
+) -> str:
+    """Return the movement from entry to exit_. declared are those of entry's lanes in the map.
+
+    If has_unmapped_lane, a straight exit may be that lane's, so it takes no turn's name.
+    """
     heading_deg = entry.bearing_deg + 180
     turn_deg = measure_turn_deg(heading_deg, exit_.bearing_deg)
     if abs(turn_deg) > _MIN_U_TURN_DEG:
@@ -87,9 +96,10 @@ def name_turn(legs: Iterable[Leg], entry: Leg, exit_: Leg, declared: Collection[
     others_deg = (measure_turn_deg(heading_deg, leg.bearing_deg) for leg in legs if leg.is_exit)
     turns_deg = sorted({turn_deg, *(item for item in others_deg if abs(item) <= _MIN_U_TURN_DEG)})
     ranges_deg = {name: item for name, item in _DECLARED_RANGES_DEG.items() if name in declared}
+    min_turn_deg = _LEG_RADIUS_DEG * has_unmapped_lane
     if len(ranges_deg) == len(turns_deg) and all(
-        low <= item <= high
-        for item, (low, high) in zip(turns_deg, ranges_deg.values(), strict=True)
+        low <= item <= high and (name == "through" or abs(item) >= min_turn_deg)
+        for item, (name, (low, high)) in zip(turns_deg, ranges_deg.items(), strict=True)
     ):
         return list(ranges_deg)[turns_deg.index(turn_deg)]
     straightest_deg = min(turns_deg, key=abs)

@@ -35,6 +35,7 @@ from polefuse.studies.trajectories import Trajectories
 Maps = Mapping[int, IntersectionMap]  # by intersection ID
 NO_MAP: Final = IntersectionMap()
 _SIDE_NAMES: Final = ("east", "north", "west", "south")
+_MIN_LANE_WIDTH_M: Final = 2.5
 _MAX_APPROACH_SKEW_DEG: Final = 30
 # Without a map, a crosswalk may lie anywhere from 4 to 20 m along each leg, or up to the setback
 # beyond the outermost lane of a wide cross street. Those who cross further out are mid-block.
@@ -72,6 +73,17 @@ def _find_approach(plan: IntersectionMap, index: int, entry: Leg) -> Approach | 
     return None
 
 
+def _has_unmapped_lane(approach: Approach) -> bool:
+    """Return whether the approach is wider than its lanes together, by the width of a lane."""
+
+    def measure_width_m(polygon: shapely.Geometry) -> float:
+        points_m = shapely.get_coordinates(polygon) @ [1, 1j] * np.exp(-1j * approach.heading_rad)
+        return float(polygon.area / np.ptp(points_m.real))
+
+    mapped_m = sum(measure_width_m(lane.polygon) for lane in approach.lanes)
+    return measure_width_m(approach.polygon) - mapped_m >= _MIN_LANE_WIDTH_M
+
+
 def _name_passages(
     passages: Rows, plan: IntersectionMap, earlier_weights: LegWeights | None
 ) -> Iterator[Movement]:
@@ -91,7 +103,7 @@ def _name_passages(
         if (approach := _find_approach(plan, approach_index, entry)) is None:
             return name_side(math.radians(90 - entry.bearing_deg)), name_turn(legs, entry, exit_)
         declared = {movement for lane in approach.lanes for movement in lane.movements}
-        return approach.name, name_turn(legs, entry, exit_, declared)
+        return approach.name, name_turn(legs, entry, exit_, declared, _has_unmapped_lane(approach))
 
     indices = plan.find_approach_indices(passages["x_m"], passages["y_m"])
     entries, exits = match_legs(legs, entries_deg + 180), match_legs(legs, exits_deg)
