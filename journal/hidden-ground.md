@@ -70,3 +70,48 @@ The table counts scenes of 60 with withdrawn ground, before and after. The scene
 **Cost.** The last row is worse, since a bright car that has left looks like a lost marking. A check takes 1.6 ms instead of 1.3. A cover on ground without any marking still looks like a shadow, and on `vtest.avi` three in ten covers are still missed.
 
 **Tests.** `tests/camera/test_plain_asphalt.py`, two of which were expected failures.
+
+## Masks, textured covers and plain road
+
+A model's review listed what the design still missed. `python -m benchmarks.hidden_ground vtest.avi` draws such scenes, and encodes them as H.264 at CRF 20 to 28. "Asphalt" has a grain of 1 to 4 grey levels, and "smooth" has none.
+
+- **Masks** (`masks.py`) are constant, nearly convex areas amid texture, with a sharp border unless they are large. They need no snapshot, so one that is added, moved or narrowed is followed.
+- **Covers** (`grain.py`) have changed their colour within seconds, or their level where the image has no detail, and no longer correlate with the snapshot's fine texture. A road user who is detected there ends that.
+- **The snapshot's road users** are detected once at the start, and their detail no longer counts as markings.
+
+The table counts the scenes of 30 with withdrawn ground, before and after, on seeds that were not used for tuning. Only the first four rows should be withdrawn. The drawn cars have perfect boxes, and the video's pedestrians have none.
+
+| Change | `vtest.avi` | Marked asphalt | Plain asphalt | Marked smooth | Plain smooth |
+|---|---|---|---|---|---|
+| Plain cover | 23 → 30 | 14 → 26 | 2 → 20 | 18 → 20 | 1 → 4 |
+| Textured cover | 0 → 26 | 0 → 18 | 0 → 13 | 0 → 2 | 0 → 1 |
+| Grey mask in the snapshot | 0 → 29 | 0 → 27 | 0 → 27 | 0 → 25 | 0 → 26 |
+| New grey mask | 1 → 30 | 5 → 28 | 0 → 26 | 3 → 23 | 0 → 25 |
+| No change | 0 → 0 | 0 → 1 | 0 → 0 | 0 → 0 | 0 → 0 |
+| Dusk | 0 → 1 | 0 → 0 | 0 → 0 | 0 → 1 | 0 → 0 |
+| New shadow | 0 → 0 | 0 → 0 | 0 → 1 | 0 → 1 | 0 → 0 |
+| New dapples | 0 → 0 | 0 → 1 | 0 → 0 | 0 → 0 | 0 → 1 |
+| Moved dapples | 0 → 1 | 2 → 3 | 4 → 4 | 1 → 3 | 0 → 1 |
+| Vanished shadow | 1 → 2 | 1 → 1 | 4 → 4 | 0 → 2 | 0 → 0 |
+| New shadow and other cars | 0 → 1 | 9 → 0 | 14 → 1 | 13 → 0 | 11 → 1 |
+| Headlights | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 |
+| Sway | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 |
+
+Found covers and masks rose from 67 to 426 of 600, and needless withdrawals fell from 60 to 31 of 1,350. Without the row with other cars, those rose from 13 to 28 of 1,200.
+Small black areas were excluded after this run, since a coat in `vtest.avi` passed for a mask. The whole video now withdraws nothing.
+
+What failed, on 10 tuning seeds per background:
+
+| Attempt | Result |
+|---|---|
+| Lost grain alone | It found 12 of 50 textured covers. It withdrew 35 of 50 moved dapples, which are the snapshot's "grain", and 12 of 50 swaying views. This is why a grey textured cover is still missed. |
+| A usual correlation of 0.15 instead of 0.25 | On smooth road, it found 20 of 40 covers instead of 7, but withdrew 23 of 80 solid shadows and lamps instead of 7. The encoder's bands correlate too. |
+| Any constant convex area as a mask, with a margin of one cell | 7 of 50 unchanged scenes were withdrawn, for façades and for patches that the encoder had flattened. |
+| A snapshot from the same stream as the images | A wrong benchmark: predicted frames inherit the snapshot's noise, which then passes for grain. |
+
+**Still open.** A cover on ground without markings or grain has exactly the pixels of a shadow (`cover_on_smooth_road`). A grey textured cover is missed (`grey_textured_cover`), and so is a textured one that arrives before the agent starts or over minutes.
+Pixelated masks, white ones, and those under 0.4% of the image are not looked for. No real night, rain or lens cover was available.
+
+**Cost.** A check takes 4.5 ms instead of 1.4, up to four times a second, and the start one more run of the detector.
+
+**Tests.** `tests/camera/test_covers.py`.

@@ -372,3 +372,4 @@ The schedules' checker now allows `NOT_YET` for a frame that a saturated worker 
 
 - The archive of `tests/archive/test_queries.py` had a fault that hid a leg beyond 20 m, and counted that as observed, which [is the bug](bug-studies-misjudge-observation.md). The same area now belongs to complete results, and every expected value is unchanged.
 - The mock in `test_map_follower.py` moves its centre in frame 100 instead of frame 1, so that it can be asked ahead.
+- `test_failed_detector_thread_stops_the_agent` breaks the detector after the pipeline's construction, which now runs it on the snapshot. Its assertion is unchanged.

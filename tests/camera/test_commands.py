@@ -168,9 +168,10 @@ def test_slow_detector_skips_images_instead_of_queueing_them(camera_path, monkey
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
 def test_failed_detector_thread_stops_the_agent(camera_path, monkeypatch):
     list(take_snapshots(camera_path))
-    monkeypatch.setattr(Detector, "detect_boxes", None)
     encoder, stop_event = DetectionEncoder(load_bundle("detections"), 0), threading.Event()
-    with CameraPipeline(camera_path, encoder).run_threads(stop_event):
+    pipeline = CameraPipeline(camera_path, encoder)
+    monkeypatch.setattr(Detector, "detect_boxes", None)
+    with pipeline.run_threads(stop_event):
         assert stop_event.wait(60)
 
 

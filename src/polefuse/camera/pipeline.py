@@ -20,7 +20,7 @@ from polefuse.camera.detector import Boxes, Detector, Image
 from polefuse.camera.field_of_view import GroundProjection, draw_region, find_inner_pixels
 from polefuse.camera.footprints import estimate_footprints, find_occupants
 from polefuse.camera.freeze_detection import FreezeDetector
-from polefuse.camera.geometry import add_height
+from polefuse.camera.geometry import Floats, add_height
 from polefuse.camera.image_checks import DARK_FAULT, FROZEN_FAULT, ImageMonitor
 from polefuse.camera.settings import CameraSettings, PolePose, load_camera_file, localize_points
 from polefuse.camera.stream import StreamError, VideoImage, follow_camera
@@ -31,6 +31,7 @@ from polefuse.pole.detections import DetectionEncoder
 from polefuse.wire.field_of_view import FieldOfView
 
 _MAX_ASPECT_ERROR: Final = 0.01
+_LIKELY_SCORE: Final = 0.5
 # A stream of 10 Hz with jitter loses no image, and a faster one costs little more.
 _MIN_IMAGE_INTERVAL_S: Final = 0.8 * FRAME_PERIOD_S
 _WAIT_TIMEOUT_S: Final = 0.2
@@ -67,6 +68,7 @@ class CalibratedCamera:
         self._region = draw_region(size_px, settings.region_px)
         self._pose: PolePose | None = None  # the site's
         self._pose_fault: str | None = None
+        self._snapshot_edges = self._detect_snapshot_edges()
         self._fit_model(settings)
         self.monitor = ImageMonitor(snapshot, self._model, settings.freeze_timeout_s)
         self._freeze_detector = FreezeDetector(settings.still_timeout_s)
@@ -98,13 +100,21 @@ class CalibratedCamera:
         except (InputError, ValueError) as error:
             self._pose_fault = f"its points do not fit the site's pose of the pole: {error}"
 
+    def _detect_snapshot_edges(self) -> Floats:
+        resized = cv2.resize(self._snapshot, self.input_size_px, interpolation=cv2.INTER_AREA)
+        try:
+            boxes = self._detector.detect_boxes(np.asarray(resized, np.uint8))
+        except FloatingPointError:  # process_frame reports that as a fault.
+            return np.zeros((0, 4))
+        return boxes.edges[boxes.scores >= _LIKELY_SCORE]
+
     def _fit_model(self, settings: CameraSettings) -> None:
         height, width = self._region.shape
         self.calibration = calibrate_camera(settings, (width, height))
         self._fitted_settings, self._model = settings, self.calibration.model
         class_indices = self._detector.class_indices
         ground = GroundProjection(self._model, self._region, self._input_scale, class_indices)
-        self._visibility = VisibilityMonitor(self._snapshot, ground)
+        self._visibility = VisibilityMonitor(self._snapshot, self._snapshot_edges, ground)
         if not any(ground.compute_field_of_view()):
             raise InputError(
                 f"camera {settings.name!r}: it can find neither cars nor pedestrians anywhere; "
@@ -136,7 +146,8 @@ class CalibratedCamera:
             boxes = self._detector.detect_boxes(image)
         except FloatingPointError as error:
             return str(error)
-        if not self._visibility.add_image(image, boxes.edges[boxes.scores >= 0.5], time_s):
+        edges = boxes.edges[boxes.scores >= _LIKELY_SCORE]
+        if not self._visibility.add_image(image, edges, time_s):
             return DARK_FAULT
         return self.locate_boxes(boxes)
 

@@ -3,7 +3,7 @@
 A part of the image is hidden if it has no detail, and is either dark or has lost detail of the
 snapshot: much of it, or its markings and its brightness. Detail that is only darker than the
 surface around it may be a shadow, and does not count. Plain asphalt in daylight and a dim road
-whose markings show are both visible.
+whose markings show are both visible. masks.py and grain.py find further hidden parts.
 journal/hidden-ground.md has the measurements behind the thresholds.
 """
 
@@ -17,6 +17,8 @@ from numpy.typing import NDArray
 from polefuse.camera.detector import Image
 from polefuse.camera.field_of_view import GroundProjection
 from polefuse.camera.geometry import Floats
+from polefuse.camera.grain import GrainMonitor
+from polefuse.camera.masks import find_masks
 
 _Cells = NDArray[np.bool_]  # [row, column]
 
@@ -55,11 +57,22 @@ class _CellLevels(NamedTuple):
     peaks: Floats  # the highest grey level
 
 
-def _measure_cells(image: Image) -> _CellLevels:
+def _convert_to_grey(image: Image) -> NDArray[np.uint8]:
+    return np.asarray(cv2.cvtColor(image, cv2.COLOR_RGB2GRAY), np.uint8)
+
+
+def _mark_boxes(edges: Floats) -> _Cells:
+    """Return the cells that the boxes of edges [box, 4] touch."""
+    is_marked = np.zeros(_GRID_SIZE[::-1], np.bool_)
+    for left, top, right, bottom in edges * (_GRID_SIZE * 2):
+        is_marked[int(top) : math.ceil(bottom), int(left) : math.ceil(right)] = True
+    return is_marked
+
+
+def _measure_cells(grey: NDArray[np.uint8]) -> _CellLevels:
     columns, rows = _GRID_SIZE
     size_px = columns * _CELL_SIZE_PX, rows * _CELL_SIZE_PX
-    grey = cv2.cvtColor(image, cv2.COLOR_RGB2GRAY).astype(np.float32)
-    reduced = cv2.resize(grey, size_px, interpolation=cv2.INTER_AREA)
+    reduced = cv2.resize(grey.astype(np.float32), size_px, interpolation=cv2.INTER_AREA)
     smooth = cv2.blur(reduced, (3, 3))
     noise = float(np.median(np.abs(reduced - smooth)))
     shape = rows, _CELL_SIZE_PX, columns, _CELL_SIZE_PX
@@ -100,16 +113,23 @@ def _is_covered(is_area: _Cells, cells: _CellLevels, snapshot: _CellLevels) -> b
 
 
 class VisibilityMonitor:
-    """Needs the usable images of one camera.
+    """Needs the usable images of one camera. edges has the likely road users of snapshot.
 
     Attributes:
         field_of_view_m: The ground that they show.
     """
 
-    def __init__(self, snapshot: Image, ground: GroundProjection) -> None:
+    def __init__(self, snapshot: Image, edges: Floats, ground: GroundProjection) -> None:
         self._ground = ground
-        self._snapshot = _measure_cells(snapshot)
-        self._is_hidden = self._find_hidden_cells(snapshot)
+        grey, is_occupied = _convert_to_grey(snapshot), _mark_boxes(edges)
+        cells = _measure_cells(grey)
+        # The snapshot's road users may leave, so their detail is no detail of the ground.
+        is_near = cv2.dilate(is_occupied.astype(np.uint8), _NEIGHBOURHOOD) > 0
+        self._snapshot = cells._replace(
+            has_detail=cells.has_detail & ~is_near, is_plain=cells.is_plain & ~is_occupied
+        )
+        self._grain = GrainMonitor(snapshot, _GRID_SIZE)
+        self._is_hidden = self._find_hidden_cells(grey, cells) & ~is_occupied
         self._is_withdrawn = self._is_hidden.copy()  # from field_of_view_m
         self._agreed_s = np.full(self._is_hidden.shape, -math.inf)  # an image, with _is_hidden
         self._checked_s = self._declared_s = -math.inf
@@ -123,15 +143,17 @@ class VisibilityMonitor:
         """
         if time_s - self._checked_s < _CHECK_INTERVAL_S and not self._is_blind:
             return True
-        is_hidden, self._checked_s = self._find_hidden_cells(image), time_s
+        grey, is_occupied, self._checked_s = _convert_to_grey(image), _mark_boxes(edges), time_s
+        cells = _measure_cells(grey)
+        is_surface = ~(cells.has_detail | self._snapshot.has_detail)
+        is_covered = self._grain.find_covers(image, is_surface, is_occupied, time_s)
+        is_hidden = self._find_hidden_cells(grey, cells, is_covered)
         # The state of the cells is kept, so that the first good image has the previous field.
         self._is_blind = self._ground.sample_image(~is_hidden).mean() < _MIN_VISIBLE_SHARE
         if self._is_blind:
             return False
         # A road user says nothing about the ground behind it.
-        for left, top, right, bottom in edges * (_GRID_SIZE * 2):
-            box = np.s_[int(top) : math.ceil(bottom), int(left) : math.ceil(right)]
-            is_hidden[box] = self._is_hidden[box]
+        is_hidden[is_occupied] = self._is_hidden[is_occupied]
         durations_s = np.where(is_hidden, _HIDING_DURATION_S, _RECOVERY_DURATION_S)
         self._is_hidden = np.where(
             time_s - self._agreed_s >= durations_s, is_hidden, self._is_hidden
@@ -154,8 +176,10 @@ class VisibilityMonitor:
         self.field_of_view_m = self._ground.compute_field_of_view(self._is_withdrawn)
         self._declared_s = time_s
 
-    def _find_hidden_cells(self, image: Image) -> _Cells:
-        cells, snapshot = _measure_cells(image), self._snapshot
+    def _find_hidden_cells(
+        self, grey: NDArray[np.uint8], cells: _CellLevels, is_covered: _Cells | bool = False
+    ) -> _Cells:
+        snapshot = self._snapshot
         count, labels = cv2.connectedComponents(_select_areas(cells.is_plain), connectivity=4)
         labels = np.asarray(labels, np.int64)
         lost_counts = np.bincount(labels[snapshot.has_detail], minlength=count)
@@ -163,5 +187,7 @@ class VisibilityMonitor:
         for label in 1 + np.flatnonzero(lost_counts[1:] >= _MIN_MARKING_COUNT):
             if _is_covered(labels == label, cells, snapshot):
                 is_hidden[labels == label] = 1
+        is_hidden[is_covered] = 1
+        is_masked = cv2.resize(find_masks(grey), _GRID_SIZE, interpolation=cv2.INTER_AREA) > 0
         # The border of a hidden area looks like detail.
-        return np.asarray(cv2.dilate(is_hidden, _NEIGHBOURHOOD), np.bool_)
+        return np.asarray(cv2.dilate(is_hidden, _NEIGHBOURHOOD), np.bool_) | is_masked
