@@ -9,3 +9,8 @@
 **Tests.** `test_restart_without_a_sensor`, `test_sensor_that_is_taken_out_of_service` and `test_change_of_key_keeps` in `tests/sector/test_coverage_basis.py`.
 
 **Cost.** After any restart of an agent with an undeclared sensor, the ground that only it covers is provisional until traffic returns. A sensor that is narrowed or masked without a restart is still not noticed.
+
+## A mask that changes while the detector runs
+
+This is open for external detectors without `field_of_view_m`, as the expected failure `running_detector_masks` shows. A mask over a lane gives exactly the lines of a lane without traffic, so only an expiry of the witnesses could withdraw it.
+We calculated that and did not build it: with random arrivals and an expiry of 5 minutes, a zone with 10 road users an hour would call needlessly for 43% of the time, and with an hour's expiry the mask would go unnoticed for that hour.

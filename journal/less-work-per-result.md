@@ -115,3 +115,17 @@ from a quarter. The rest is the register, the transport, votes and publishing, w
 Our first rule for skipping counted 61 frames without an upload. Ownership rotates in a starved sector, so no replica reached that count in time.
 The second used the frame numbers, and could start one frame before the last slots had expired. The planner then planned on those slots
 throughout the outage, and an intersection returned a frame later. The rule now checks the slots.
+
+## Does ignoring the overlap cost accuracy?
+
+Row K63 asked that. We disabled the standing grants, so that the planner's priority windows judge each token against the other poles. The runs had 25 intersections of the field world for 25 s, on the new seeds 88001 to 88006.
+
+| Mbit/s | Plan | Accuracy | Missed per 100 | False per 100 | Conflict recall | MB sent |
+|---|---|---|---|---|---|---|
+| 2.2 | Standing | 96.29 | 0.36 | 0.77 | 85.5% | 23.4 |
+| 2.2 | Priority windows | 96.26 | 0.32 | 0.98 | 82.8% | 18.1 |
+| 20 | Standing | 96.54 | 0.32 | 0.68 | 85.5% | 23.5 |
+| 20 | Priority windows | 96.44 | 0.35 | 0.89 | 84.7% | 17.9 |
+
+It costs no accuracy, and no run violated the budget or any other promise. Standing grants send 30% more bytes, about 1.25 Mbit/s in all, and publish a fifth fewer false objects, so they stay.
+Microphone tokens still change no prediction: they have no position. That is a limit, and their bytes were not measured separately.

@@ -13,3 +13,10 @@ Several scripts rely on behaviour that has since changed on purpose. They need t
 | `import-volume` exits 1 if it leaves anything behind. | Accept that status. |
 
 Each fixed script was rerun by whoever fixed it. The whole set has not been run on one commit since.
+
+## Two signal scripts
+
+`signals/priority-stays-for-unobserved-bus` timed out because its mock controller's thread died of a `KeyError` at the adapter's first poll of a request's status. The mock now answers `prgPriorityStatusControl` and the buffer.
+The request then ends 1 s after the blindness, in 2 of 2 runs, and the control holds. On 01a55688 it still ends 4.5 s after the bus has passed.
+
+In `signals/restarted-primary-drops-calls`, the car now drives into its zone. Neither call has a gap, in the run and in its control. On 01a55688 the gaps are 8.1 and 41 s.

@@ -18,6 +18,7 @@ from tests.support.adapters.virtual_signal import (
     drive_north,
     join_traffic,
 )
+from tests.support.known_issues import mark_known_issue
 from tests.support.maps import build_feature, build_map, build_rectangle, build_south_approach
 
 FEATURES = build_south_approach(phase=4, priority_strategy=4)
@@ -241,6 +242,15 @@ def test_new_adapter_keeps_its_predecessor_s_request_only_until_a_timeout(later_
     signal = run_signal(lambda time_s: BUS(time_s) if time_s < 8 else later_objects, 8)
     apply_fault(signal, "restart", 1)
     signal.run_until(9.2 + timeout_s)
+    assert not signal.controller.priority.rows
+
+
+@mark_known_issue("a new process cannot tell a parked bus from one that waits for its priority")
+def test_dead_adapter_s_request_ends_promptly_beside_a_parked_bus():
+    parked = [build_road_user("bus", -50, object_id=2)]
+    signal = run_signal(lambda time_s: parked + BUS(time_s) * (time_s < 8), 8)
+    apply_fault(signal, "restart", 1)
+    signal.run_until(15)
     assert not signal.controller.priority.rows
 
 
