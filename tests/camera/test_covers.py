@@ -79,7 +79,7 @@ def test_road_user_that_is_detected_there_refutes_a_cover(tmp_path):
 
 def test_new_shadow_where_a_detected_car_has_left_leaves_the_road_observed(tmp_path):
     road = draw_road(grain_level=0)
-    snapshot = cv2.rectangle(road.copy(), (60, 220), (200, 300), (255, 120, 120), -1)
+    snapshot = cv2.rectangle(road.copy(), (100, 240), (170, 275), (255, 130, 130), -1)
     camera = build_camera(tmp_path, snapshot)
     show_images(camera, 8 * [fill_cover(road, road // 2)])
     assert list_declared_sides(camera) == [LEFT_M, RIGHT_M]
