@@ -20,7 +20,7 @@ Tester models found these in Chromium (rows M5 to M11, S2 to S9 and L2 to L6 of 
 | A fast browser clock read as DELAYED | The page trusted that clock. | Sign-in compares it with the node's `Date` header. | `fast_clock` |
 | A limited token got no hint, and unreachable nodes were listed twice, by ID | The server's texts were shown as they came. | The page names the cause and the nodes. | `limited_token_is_explained`, `by_name` |
 
-The merge compares features by a fingerprint, because the nodes round coordinates and convert properties. If a fingerprint fails to match, the feature is listed twice rather than lost.
+The merge compares features by a fingerprint, because the nodes round coordinates and convert properties. If a fingerprint fails to match, the feature is listed twice rather than lost. A tester found that two new zones can both be detector 1. The merge names that and changes neither, since the number is a controller's input.
 The clock's correction is only made forwards, and may be up to 1 s too large, so DELAYED can then come up to 1 s later. A correction in both directions would let a node with a fast clock fake a delay.
 
 A paused abstain still shows no pole faults. That is right: an abstain does not record them, and today's faults are not those of a saved frame.

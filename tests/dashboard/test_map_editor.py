@@ -258,3 +258,12 @@ def test_changed_address_and_wrong_input_are_explained(page, cluster):
     page.locator("[name=delay_s]").fill("")
     page.locator("[name=detector]").fill("")
     save_map(page, cluster, "field `detector`")
+
+
+def test_merge_names_a_detector_that_both_have_added(page, cluster, tmp_path):
+    open_editor(page, cluster)
+    draw_zone(page, 0)
+    other = build_feature("detector", build_rectangle(0, -25, 4, -20), detector=1)
+    (tmp_path / "map.geojson").write_text(format_collection([other]))
+    cluster.run_command("map", "set", tmp_path / "map.geojson")
+    save_map(page, cluster, "You have both added detector 1")

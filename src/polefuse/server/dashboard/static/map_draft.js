@@ -5,6 +5,7 @@ import { UnknownOutcomeError, putMap } from "./map_saving.js";
 
 const DEGREE_DECIMALS = 8; // as the nodes store them
 
+const formatDetector = ({ properties: { kind, detector } }) => detector && `${kind.replace("_", " ")} ${Number(detector)}`;
 const isClosed = (feature) => feature.geometry.type !== "LineString";
 
 /** Return a text that is equal for a feature as it was typed and as the nodes have stored it. */
@@ -83,17 +84,22 @@ class MapDraft {
     this.selectedIndex = -1;
   }
 
-  /** Repeat the unsaved changes of an older draft. A feature that both have changed stays in both versions. */
+  /**
+   * Repeat the unsaved changes of an older draft. A feature that both have changed stays in both versions.
+   * Return the detectors that both have added.
+   */
   mergeChanges(older) {
-    const [base, edited, current] = [JSON.parse(older.#savedText), older.features, this.features]
+    const baseFeatures = JSON.parse(older.#savedText);
+    const [base, edited, current] = [baseFeatures, older.features, this.features]
       .map((features) => new Set(features.map(computeFingerprint)));
     const isKept = (fingerprint) => !base.has(fingerprint) || edited.has(fingerprint);
     const isNew = (fingerprint) => !base.has(fingerprint) && !current.has(fingerprint);
     this.recordState();
-    this.features = [
-      ...this.features.filter((feature) => isKept(computeFingerprint(feature))),
-      ...older.features.filter((feature) => isNew(computeFingerprint(feature))),
-    ];
+    const kept = this.features.filter((feature) => isKept(computeFingerprint(feature)));
+    const added = older.features.filter((feature) => isNew(computeFingerprint(feature)));
+    this.features = [...kept, ...added];
+    const [earlier, theirs] = [baseFeatures, kept].map((features) => new Set(features.map(formatDetector)));
+    return [...new Set(added.map(formatDetector))].filter((name) => name && theirs.has(name) && !earlier.has(name));
   }
 
   /** Return the answer of PUT, or throw. confirmRemoval gets the zones that phases would lose. */

@@ -117,10 +117,11 @@ async function applyFragment() {
 async function mergeNewestMap() {
   const newest = await fetchDraft(api, site.intersections.get(draft.context.intersection));
   drawing.finishFeature();
-  newest.mergeChanges(draft);
+  const warnings = newest.mergeChanges(draft)
+    .map((name) => `You have both added ${name}, so renumber yours unless they share a call. `);
   drawing.setDraft(draft = newest);
   showMessage("Not saved: the map has changed since it was read. This is the newest map with your changes. "
-    + "A feature that was changed twice is listed twice. Check it, and press Save again.", "hazard");
+    + warnings.join("") + "A feature that was changed twice is listed twice. Check it, and press Save again.", "hazard");
 }
 
 function setSaving(value) {
