@@ -4,7 +4,7 @@ A tester model found these on real processes. The tests are in `tests/archive/te
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A dead pole hid one leg. Right turns counted 4 of 8 and rear-end conflicts 0 of 5, at a share of 1. | Vehicles were observed if the central 16 m were. | In an incomplete result, a strip of 5 m along each leg must be observed to 40 m. In a complete one it must be to 15 m, which a passage needs. |
+| A dead pole hid one leg. Right turns counted 4 of 8 and rear-end conflicts 0 of 5, at a share of 1. | Vehicles were observed if the central 16 m were. | In an incomplete result, a strip of 30 m along each leg must be observed to 40 m. In a complete one, 5 m must be to 15 m, which a passage needs. |
 | Streets of 14 m between buildings had a share of 0 and no rate. | That square held the buildings' corners. | Without a fault, it has 8 m, and the pedestrians' strips are 8 m wide. |
 | A survey that was a lane off gave 50 vehicles for 30, and first place by 10 false conflicts. | The results rightly called both poles `doubtful` and everything unobserved, but their copies were analysed. | Such results add no passages or conflicts. Their tracks are kept. |
 | An archiver that was behind a moved centre counted 0 of 10. | It projected the map around today's centre. | It asks for the centres of each minute. |
@@ -12,5 +12,11 @@ A tester model found these on real processes. The tests are in `tests/archive/te
 A result does not say which of its unobserved ground is a building and which a fault. So the two cases have different areas: one small enough for a narrow street, and one that covers all ground on which conflicts count.
 Dropping the rows of all unobserved results was rejected, because a crowd or a truncated pole makes a busy intersection unobserved, and its conflicts are real.
 
-**Cost.** Any fault that adds to the unobserved area makes an intersection unobserved if its sensors do not reach 40 m on every leg, or if it is narrow. Each shard makes one more request per minute.
+**The first fix was wrong in both directions,** as a second tester showed. Its strip of 5 m missed a hidden outer lane, so right turns still read 0 at a share of 1. And a dead pole that hid nothing gave a share of 0,
+because results were incomplete whenever a pole was impaired and anything was unobserved. The strip is now 30 m wide. If all poles have declared their fields, the server also computes the area without the fault, and an equal one is complete.
+
+**Still open** (`fault_beside_buildings`). With learned coverage, or if the pole alone sees some irrelevant ground, buildings in that strip make the studies unobserved. Comparing with the last complete result would need state that outlasts the fault,
+and learned areas have other edges with and without an impaired pole. The result would have to mark what a fault has added, which is a new format.
+
+**Cost.** Each shard makes one more request per minute.
 The minute in which a centre moves has one centre for all its frames, and the nodes know the centres of only the last three changes. Minutes that are already archived stay as they are.

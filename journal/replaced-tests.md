@@ -373,3 +373,12 @@ The schedules' checker now allows `NOT_YET` for a frame that a saturated worker 
 - The archive of `tests/archive/test_queries.py` had a fault that hid a leg beyond 20 m, and counted that as observed, which [is the bug](bug-studies-misjudge-observation.md). The same area now belongs to complete results, and every expected value is unchanged.
 - The mock in `test_map_follower.py` moves its centre in frame 100 instead of frame 1, so that it can be asked ahead.
 - `test_failed_detector_thread_stops_the_agent` breaks the detector after the pipeline's construction, which now runs it on the snapshot. Its assertion is unchanged.
+
+
+## An independent check
+
+A tester model that wrote none of them compared the 43 test files that changed between 92a1e520 and c8e063e7. One change had hidden [a regression](bug-agent-deletes-pedestrians.md), and is undone.
+It found three more to be weaker, for the reasons given above: the standby's two requests, `test_forgotten_epochs.py`, and the sector ID after a restore, which is an expected failure.
+
+It also compared the five files that have left `known_issues/` since 01a55688: `test_faint_conflicts`, `test_fault_schedules`, `test_frozen_cameras`, `test_skewed_turns` and `test_turning_vehicles`. No replacement is weaker, and all ten original cases pass on today's source.
+The frozen cameras' is `test_encoded_frozen_picture_is_found_within_10_s`.

@@ -16,7 +16,8 @@ BUILDINGS = [(6, 6, 42, 42), (-42, 6, -6, 42), (6, -42, 42, -6), (-42, -42, -6, 
         pytest.param([(-42, -18, -30, 18)], [], True, id="the end of the sensors' range"),
         pytest.param([(-42, -18, -10, 18)], [], False, id="a leg that no sensor faces"),
         pytest.param([(-42, -18, -20, 18)], [ImpairmentReason.SILENT], False, id="a failed leg"),
-        pytest.param([(12, 12, 42, 42)], [ImpairmentReason.SILENT], True, id="a failed corner"),
+        pytest.param([(10, 6, 42, 42)], [ImpairmentReason.SILENT], False, id="an outer lane"),
+        pytest.param([(16, 16, 42, 42)], [ImpairmentReason.SILENT], True, id="a failed corner"),
     ],
 )
 def test_vehicles_are_observed_if_their_streets_are(tmp_path, rectangles, reasons, is_observed):

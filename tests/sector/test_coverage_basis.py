@@ -215,3 +215,16 @@ def test_removed_pole_observes_nothing_while_a_node_is_down():
     results = run_results(cluster, 80)
     assert all(WEST_LANE in list_unobserved_zones(result) for result in results)
     assert results[-1].impaired_poles == [] and EAST_LANE not in list_unobserved_zones(results[-1])
+
+
+@pytest.mark.parametrize("is_redundant", [True, False])
+def test_silent_pole_makes_a_result_incomplete_only_if_it_adds_unobserved_ground(is_redundant):
+    square_m = tuple(24 * (1 + 1j) * 1j**index for index in range(4))
+    fields_m = square_m if is_redundant else WEST_HALF_M, *3 * [square_m]
+    cluster = DetectorCluster([[Detector(list_nothing, field_of_view_m=item)] for item in fields_m])
+    run_results(cluster, 200)
+    cut_poles(cluster, 0)
+    result = run_results(cluster, 60)[-1]
+    assert [item.pole for item in result.impaired_poles] == [0]
+    assert not is_observed(result, -35 + 0j)
+    assert result.is_incomplete != is_redundant

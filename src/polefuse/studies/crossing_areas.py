@@ -35,7 +35,7 @@ class _Extent(NamedTuple):
 # so only the middle of a narrow street counts. A fault counts wherever it can hide a conflict.
 _EXTENTS: Final = (
     (_Extent(4, 15, 2.5), _Extent(4, 15, 4)),
-    (_Extent(8, AREA_RADIUS_M, 2.5), _Extent(8, 15, 6)),
+    (_Extent(8, AREA_RADIUS_M, 15), _Extent(8, 15, 6)),
 )
 
 

@@ -10,10 +10,10 @@ from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.fusion.interface import Coverage, FusedFrame
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.value import Records
-from polefuse.results.coverage import PROVISIONAL_BIT
+from polefuse.results.coverage import PROVISIONAL_BIT, ImpairmentReason
 from polefuse.results.tables import AreaTable, ImpairmentTable, ObjectTable
 from polefuse.sector.coverage.distant import (
     CELL_COUNTS,
@@ -39,12 +39,14 @@ from polefuse.sector.coverage.sensor_fields import SensorFields
 _FAULT_REFRESH_FRAMES, _REFRESH_FRAMES = 10, 30
 # A map is valid for poses that differ by less than this from those under which it was learned.
 _POSE_TOLERANCES: Final = (0.5, 0.25, 0.25, 0.01)  # pole ID, x_m, y_m, heading_rad
+_DOUBTFUL: Final = int(ImpairmentReason.DOUBTFUL)
 
 _AREA: Final = np.dtype(
     [
         ("frame", "i8"),
         ("working_mask", "i8"),
         ("count", "i8"),
+        ("is_usual", "i8"),  # the impaired poles are known to add nothing to the rectangles
         ("rectangles", "i2", (MAX_RECTANGLE_COUNT, 5)),
     ]
 )
@@ -77,6 +79,24 @@ def _merge_cells(cells: Cells, others: Cells, is_newer: bool) -> bool:
     return has_more
 
 
+@internal_kernel
+def _find_rectangles(
+    inputs: tuple[Cells, Masks, Masks, Records, int, NDArray[np.bool_]],
+    sets: PoleMasks,
+    rectangles: NDArray[np.int16],
+) -> int:
+    """Write the unobserved area of one intersection to rectangles, and return their number."""
+    maps, witness_masks, faced_masks, distant_maps, row, is_withdrawn = inputs
+    cells = maps[row, :NEAR_CELL_COUNT].reshape(MAP_SHAPE)
+    witnesses = witness_masks[row, :NEAR_CELL_COUNT].reshape(MAP_SHAPE)
+    count = find_unobserved_area(cells, witnesses, faced_masks[row], is_withdrawn, sets, rectangles)
+    if not len(distant_maps):
+        return count
+    return add_distant_area(
+        maps[row], witness_masks[row], distant_maps[row], sets, rectangles, count
+    )
+
+
 @kernel
 def _build_tables(
     maps: Cells,
@@ -103,38 +123,36 @@ def _build_tables(
         masks[row] |= pole_bits[pole] * (not is_departed[pole])
     for row, area in enumerate(areas):
         pole_offsets[row + 1], offsets[row + 1] = pole_offsets[row], offsets[row]
+        has_doubtful_pole = False
         for pole in range(len(rows) if impaired_masks[row] else 0):
             if rows[pole] == row and reasons[pole] != NOT_IMPAIRED:
                 listed_poles[pole_offsets[row + 1]] = pole
                 pole_offsets[row + 1] += 1
+                has_doubtful_pole |= reasons[pole] == _DOUBTFUL
         working_mask = working_masks[row]
         if working_mask and not is_incomplete[row]:
             period = _FAULT_REFRESH_FRAMES if impaired_masks[row] else _REFRESH_FRAMES
             is_stale = (frame + row) // period != (area["frame"] + row) // period
             if is_stale or is_changed[row] or area["working_mask"] != working_mask:
-                undeclared_mask = working_mask & ~declared_masks[row]
-                sets = PoleMasks(working_mask, undeclared_mask, impaired_masks[row])
-                cells, rectangles = maps[row, :NEAR_CELL_COUNT], area["rectangles"]
-                witnesses = witness_masks[row, :NEAR_CELL_COUNT].reshape(MAP_SHAPE)
+                impaired_mask, rectangles = impaired_masks[row], area["rectangles"]
                 is_withdrawn = np.zeros(MAP_SHAPE, np.bool_)
-                if impaired_masks[row]:
-                    is_withdrawn = (expiry_frames[row] > frame).reshape(MAP_SHAPE)
-                count = find_unobserved_area(
-                    cells.reshape(MAP_SHAPE),
-                    witnesses,
-                    faced_masks[row],
-                    is_withdrawn,
-                    sets,
-                    rectangles,
-                )
-                if len(distant_maps):
-                    count = add_distant_area(
-                        maps[row], witness_masks[row], distant_maps[row], sets, rectangles, count
-                    )
+                inputs = maps, witness_masks, faced_masks, distant_maps, row, is_withdrawn
+                all_mask, usual = working_mask | impaired_mask, rectangles[:0].copy()
+                # Declarations show what would be unobserved without the fault.
+                is_usual_known = impaired_mask > 0 and all_mask & ~declared_masks[row] == 0
+                if is_usual_known:
+                    count = _find_rectangles(inputs, PoleMasks(all_mask, 0, 0), rectangles)
+                    usual = rectangles[:count].copy()
+                if impaired_mask:
+                    is_withdrawn[:] = (expiry_frames[row] > frame).reshape(MAP_SHAPE)
+                sets = PoleMasks(working_mask, working_mask & ~declared_masks[row], impaired_mask)
+                count = _find_rectangles(inputs, sets, rectangles)
+                area["is_usual"] = np.array_equal(usual, rectangles[:count])
                 area["count"], is_changed[row] = count, False
                 area["frame"], area["working_mask"] = frame, working_mask
             offsets[row + 1] += area["count"]
-        has_gap = impaired_masks[row] > 0 and offsets[row + 1] > offsets[row]
+        has_gap = offsets[row + 1] > offsets[row] and (has_doubtful_pole or not area["is_usual"])
+        has_gap &= impaired_masks[row] > 0
         is_incomplete[row] |= has_gap or working_mask == 0
     table = AreaTable(
         offsets, np.empty((offsets[-1], 4), np.int16), np.empty(offsets[-1], np.uint8)
@@ -196,7 +214,7 @@ class CoverageMaps:
     ) -> tuple[ImpairmentTable, AreaTable]:
         """Return the impaired poles and unobserved areas, and set is_incomplete for those poles.
 
-        A pole leaves it unset if the others cover everything. One that is_departed covers nothing.
+        A pole leaves it unset if the others cover its ground. One that is_departed covers nothing.
         An intersection that is_incomplete already has no rectangles: objects may lack anywhere.
         """
         layout, fields = self._layout, self.fields
