@@ -520,6 +520,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 - [Filling an archive's holes without a lock](archive-holes.md)
 - [Bounded misses, and who is a witness](bounded-misses.md)
 - [The calibration problems K22 to K29, rerun](calibration-rows.md)
+- [CPU time and capacity with the rule of two proofs](capacity-after-two-proofs.md)
 - [What the observed area rests on](coverage-basis.md)
 - [The work that grows with datagrams, tokens and streams](datapath-cpu.md)
 - [Two processes with one node's identity](duplicate-nodes.md)
@@ -527,6 +528,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 - [The cost of a frame's wake-ups](frame-wake-ups.md)
 - [Fusion: a profile by inlined function, with detections and without AVX-512](fusion-profile.md)
 - [Which ground does an image show?](hidden-ground.md)
+- [Which withdrawn promises no node can keep](indistinguishable-runs.md)
 - [Where a large site breaks](limits-at-full-size.md)
 - [Map saves: conflicts, removals and outcomes](map-saves.md)
 - [The core that handles the network](network-core.md)
@@ -543,6 +545,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [adapter-uses-a-stale-map](bug-adapter-uses-a-stale-map.md),
 [added-during-a-blocked-move](bug-added-during-a-blocked-move.md),
 [adopt-saves-doubtful-knock](bug-adopt-saves-doubtful-knock.md),
+[agent-deletes-pedestrians](bug-agent-deletes-pedestrians.md),
 [archive-A2-unavailable-map](bug-archive-A2-unavailable-map.md),
 [archive-A4-mixed-minute](bug-archive-A4-mixed-minute.md),
 [archive-A5-failing-minute](bug-archive-A5-failing-minute.md),
@@ -561,8 +564,10 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [archive-s3-query-during-compaction](bug-archive-s3-query-during-compaction.md),
 [archive-sector-paths-unreadable](bug-archive-sector-paths-unreadable.md),
 [batch-prediction-out-of-bounds](bug-batch-prediction-out-of-bounds.md),
+[better-token-withheld](bug-better-token-withheld.md),
 [cached-loss-hides-result](bug-cached-loss-hides-result.md),
 [camera-login-and-certificate](bug-camera-login-and-certificate.md),
+[car-behind-short-bus](bug-car-behind-short-bus.md),
 [chown-stops-backups](bug-chown-stops-backups.md),
 [clock-correction-pause](bug-clock-correction-pause.md),
 [clock-hides-frozen-picture](bug-clock-hides-frozen-picture.md),
@@ -570,6 +575,8 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [closed-priority-request](bug-closed-priority-request.md),
 [clutter-marks-blind-spot-observed](bug-clutter-marks-blind-spot-observed.md),
 [cluttered-positions](bug-cluttered-positions.md),
+[cluttered-sensor-never-confirms-waiting-car](bug-cluttered-sensor-never-confirms-waiting-car.md),
+[conflict-listed-by-two-shards](bug-conflict-listed-by-two-shards.md),
 [conflict-rate-mixes-periods](bug-conflict-rate-mixes-periods.md),
 [counts-and-ranks](bug-counts-and-ranks.md),
 [crosswalks-and-buildings](bug-crosswalks-and-buildings.md),
@@ -587,6 +594,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [excluded-pole-sole-view](bug-excluded-pole-sole-view.md),
 [fitted-bundle-lost-precision](bug-fitted-bundle-lost-precision.md),
 [floor-gives-one-grant](bug-floor-gives-one-grant.md),
+[forgotten-pole-ids-reused](bug-forgotten-pole-ids-reused.md),
 [future-quarter-not-superseded](bug-future-quarter-not-superseded.md),
 [gtfs-feeds](bug-gtfs-feeds.md),
 [hidden-ground-observed](bug-hidden-ground-observed.md),
@@ -609,18 +617,26 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [map-set-removes-silently](bug-map-set-removes-silently.md),
 [missing-group-silences-controller](bug-missing-group-silences-controller.md),
 [model-that-reports-nobody](bug-model-that-reports-nobody.md),
+[moved-centre-drops-calls](bug-moved-centre-drops-calls.md),
+[near-side-of-long-vehicles](bug-near-side-of-long-vehicles.md),
+[needless-calls](bug-needless-calls.md),
+[neighbours-lane-joined](bug-neighbours-lane-joined.md),
 [nested-map-blocks-map-api](bug-nested-map-blocks-map-api.md),
+[new-id-behind-a-bus](bug-new-id-behind-a-bus.md),
+[node-change-hides-later-settings](bug-node-change-hides-later-settings.md),
 [node-restart-forgets-declared-field](bug-node-restart-forgets-declared-field.md),
 [omit-unknown-hides-lost-frames](bug-omit-unknown-hides-lost-frames.md),
 [one-turned-sensor-stays-verified](bug-one-turned-sensor-stays-verified.md),
 [outage-abstains-lost](bug-outage-abstains-lost.md),
 [outdated-routes-filter-results](bug-outdated-routes-filter-results.md),
+[pages-lose-work](bug-pages-lose-work.md),
 [pages-misstate-their-content](bug-pages-misstate-their-content.md),
 [pause-counted-as-load](bug-pause-counted-as-load.md),
 [pole-change-on-the-frame-path](bug-pole-change-on-the-frame-path.md),
 [pole-clock-corrected-twice](bug-pole-clock-corrected-twice.md),
 [pole-declarations-overload-worker](bug-pole-declarations-overload-worker.md),
 [priority-and-signal-log](bug-priority-and-signal-log.md),
+[radar-without-speeds-overwrites-bus](bug-radar-without-speeds-overwrites-bus.md),
 [range-corrupts-neighbour](bug-range-corrupts-neighbour.md),
 [read-during-import-counts-as-corrupt](bug-read-during-import-counts-as-corrupt.md),
 [read-from-one-disk](bug-read-from-one-disk.md),
@@ -642,23 +658,32 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [shard-hides-cut-sector](bug-shard-hides-cut-sector.md),
 [signal-log-misleads-atspm](bug-signal-log-misleads-atspm.md),
 [site-commands-discard-silently](bug-site-commands-discard-silently.md),
+[slow-clock-hides-abstains](bug-slow-clock-hides-abstains.md),
 [slow-detector-passes-calibrate](bug-slow-detector-passes-calibrate.md),
+[small-operator-faults](bug-small-operator-faults.md),
 [sole-witness-erased](bug-sole-witness-erased.md),
+[stale-nodes-vouch-for-each-other](bug-stale-nodes-vouch-for-each-other.md),
 [stale-phase](bug-stale-phase.md),
 [stale-status-after-a-change](bug-stale-status-after-a-change.md),
 [stretched-or-rotated-video](bug-stretched-or-rotated-video.md),
+[studies-misjudge-observation](bug-studies-misjudge-observation.md),
 [studies-outlive-a-revocation](bug-studies-outlive-a-revocation.md),
 [studies-server-limits](bug-studies-server-limits.md),
 [survey-displaces-camera](bug-survey-displaces-camera.md),
+[suspension-sets-group-clock-back](bug-suspension-sets-group-clock-back.md),
 [token-expiry-by-a-wrong-clock](bug-token-expiry-by-a-wrong-clock.md),
 [token-in-logs](bug-token-in-logs.md),
 [trailers-exclude-healthy-pole](bug-trailers-exclude-healthy-pole.md),
 [turned-sensor-hides-road-users](bug-turned-sensor-hides-road-users.md),
+[turning-lane-names-through-traffic](bug-turning-lane-names-through-traffic.md),
 [two-processes-of-one-node](bug-two-processes-of-one-node.md),
+[unknown-heading-loses-call](bug-unknown-heading-loses-call.md),
 [vehicle-deleted-beside-van](bug-vehicle-deleted-beside-van.md),
 [vehicles-face-backwards](bug-vehicles-face-backwards.md),
+[wait-through-an-outage-not-counted](bug-wait-through-an-outage-not-counted.md),
 [weak-detection-late-after-start](bug-weak-detection-late-after-start.md),
 [weak-radar-ghosts-published](bug-weak-radar-ghosts-published.md),
 [wgs-84-names-refused](bug-wgs-84-names-refused.md),
+[wide-turns-count-zero](bug-wide-turns-count-zero.md),
 [without-after-replacement-fails](bug-without-after-replacement-fails.md),
 [worker-memory-grows](bug-worker-memory-grows.md)
