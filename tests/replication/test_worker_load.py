@@ -176,3 +176,18 @@ def test_fusion_on_a_saturated_worker_does_not_yield_shortly_before_its_end(
         meter.finish_interval(now_ns)
         yield_count = len([*meter.run_proposal(now_ns, run_fusion())])
     assert yield_count == expected_yield_count
+
+
+def test_one_long_fusion_does_not_become_the_estimate_while_no_frame_is_fused():
+    cpu_times_ns = [0]
+    meter = WorkMeter(lambda _: 0, lambda: cpu_times_ns[0])
+
+    def fuse_frame(duration_ms):
+        yield
+        cpu_times_ns[0] += duration_ms * MILLISECOND_NS
+
+    for index, duration_ms in enumerate([60, 60, 60, 60, 200]):
+        [*meter.run_proposal(index * SECOND_NS, fuse_frame(duration_ms))]
+    for index in range(10):
+        meter.finish_interval(10 * SECOND_NS + index * FRAME_PERIOD_NS)
+        assert meter.fusion_ns <= 60 * MILLISECOND_NS

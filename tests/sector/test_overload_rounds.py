@@ -1,17 +1,20 @@
 """The rounds of saturated workers: early abstains, backlogs and faults."""
 
 import itertools
+from collections import Counter
 
 import pytest
 
 from benchmarks.overload_schedules import Case, count_outcomes
 from polefuse.constants import DEADLINE_NS
+from polefuse.replication.consensus.voters import UNFENCED_WEIGHT
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
-from polefuse.replication.messages import Prepare
+from polefuse.replication.messages import Accept, Prepare
 from polefuse.replication.outbox import Outbox
 from polefuse.results.tables import AbstainReason
 from polefuse.sector.replica import SectorReplica
+from polefuse.storage.values import Ballot
 from tests.support.sector.shedding import run_at_frame_share
 from tests.support.sector_cluster import start_cluster
 
@@ -103,3 +106,49 @@ def test_node_fault_during_an_overload_delays_only_the_frames_in_flight():
     """Before, about 20 frames were late."""
     counts = count_outcomes(Case("measured", demand=1.3, has_fault=True), seed=1)
     assert counts["fault_frames", "late"] <= 5
+
+
+def test_slowed_workers_serve_results_although_a_fusion_takes_most_of_a_frame():
+    """Before, 5% of these frames had results, and 10% were late."""
+    runs = [count_outcomes(Case("slowed", 1.5, has_fault=False), seed) for seed in range(4)]
+    counts = sum(runs, Counter())
+    assert counts["overloaded_frames", AbstainReason.NONE] > 0.2 * counts["overloaded_frames"]
+    assert counts["overloaded_frames", "late"] < 0.06 * counts["overloaded_frames"]
+    assert counts["fewest"] > 0.12 * counts["overloaded_frames"]
+
+
+def test_backlog_round_that_no_peer_accepts_stops_no_takeover():
+    cluster = start_cluster()
+    owner, standby, third = cluster.settings.members
+    replica, sender = cluster.replicas[standby], cluster.replicas[third]._replica
+    # The request names an unknown revision, as that of a member with other epochs does.
+    request = Prepare(99, Ballot(1, *sender.identity), cluster.frame, cluster.frame + 2)
+    sender._outbox.send_message((standby,), request)
+    for message in sender.take_effects().messages:
+        cluster._drive_replica(replica, SectorReplica.receive_message, third, message.payload)
+    del cluster.replicas[owner]
+    frames = range(cluster.frame, cluster.frame + 20)
+    cluster.run_frames(25)
+    assert max(cluster.latencies_ns[frame] for frame in frames) < DEADLINE_NS
+
+
+def test_owner_that_withholds_grants_in_a_backlog_does_not_count_as_starved(monkeypatch):
+    cluster = start_cluster()
+    owner = cluster.owner_node
+    monkeypatch.setattr(WorkerLoad, "is_backlogged", True)
+    cluster.filter_uplink = lambda _: None
+    for _ in range(8):
+        cluster.run_frames(1)
+        assert cluster.owner_node == owner
+
+
+def test_saturated_owner_returns_to_one_voter_after_both_peers_have_voted_first(monkeypatch):
+    cluster = start_cluster()
+    monkeypatch.setattr(WorkerLoad, "is_short_of_time", True)
+    proposer = cluster.replicas[cluster.owner_node]._replica._proposer
+    cluster.run_frames(0.9)
+    peers = {*cluster.settings.members} - {cluster.owner_node}
+    proposer._previous_round.weights = dict.fromkeys(peers, UNFENCED_WEIGHT)
+    accepts = record_messages(monkeypatch, cluster, Accept)
+    cluster.run_frames(3)
+    assert {len(item.learners) for _, item in accepts} == {2}

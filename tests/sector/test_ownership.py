@@ -1,3 +1,5 @@
+from random import Random
+
 import numpy as np
 import pytest
 
@@ -400,3 +402,26 @@ def test_sector_stays_with_its_primary_while_no_member_hears_a_pole():
         assert cluster.owner_node == primary
     cluster.filter_uplink = lambda _: RADIO_DELAY_NS
     assert not any(item.abstain_reasons.any() for item in cluster.run_frames(20)[5:])
+
+
+@pytest.mark.parametrize("loss", [0.15, 0.4])
+def test_cut_off_primary_saves_no_false_reason_beside_busy_standbys(loss):
+    """An intersection with an upload in one of the two previous results has evidence."""
+    for seed in range(12):
+        cluster, random = start_cluster(routing="spread"), Random(seed)
+        cluster.run_frames(random.random())
+        owner, first_frame = cluster.owner_node, cluster.frame
+        peers = {*cluster.replicas} - {owner}
+        cluster.timer_lags_ns.update(dict.fromkeys(peers, 80 * MILLISECOND_NS))
+        cluster.cut_links = {(node, owner) for node in peers}
+        cluster.filter_uplink = lambda item, owner=owner, random=random: (
+            None if item.node == owner and random.random() < 2 * loss else RADIO_DELAY_NS
+        )
+        cluster.run_frames(random.uniform(3, 7))
+        cluster.cut_links = set()
+        cluster.run_frames(10)
+        frames = range(first_frame, first_frame + 8)
+        outcomes = [cluster.read_outcome(cluster.outcomes[frame]) for frame in frames]
+        for *earlier, outcome in zip(outcomes, outcomes[1:], outcomes[2:], strict=False):
+            has_evidence = np.any([item.evidence_age_ms == 0 for item in earlier], axis=0)
+            assert AbstainReason.NO_EVIDENCE not in outcome.abstain_reasons[has_evidence]

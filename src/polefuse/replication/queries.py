@@ -128,6 +128,12 @@ class ReplicaQueries(ReplicaRoles):
         self._timeline.now = now
         return self._ownership.find_slow_member(self._timeline.get_current_frame())
 
+    def has_heard_peer_since(self, frame: int) -> bool:
+        """Return whether a message of another member has arrived since the capture of frame."""
+        capture_ns, membership = self._timeline.get_capture_ns(frame), self._membership
+        nodes = {*membership.epochs.get_members(frame)} - {membership.node}
+        return any(membership.has_sent_since(node, capture_ns) for node in nodes)
+
     def was_paused(self, frame: int) -> bool:
         """Return whether this replica, or a peer that has promised since, was paused at frame."""
         return self._overloads.has_pause(frame, frame + 1)

@@ -390,9 +390,9 @@ class Replica(ReplicaQueries):
         self._takeovers.reset_deadline()
 
     def _receive_prepare(self, node: int, message: messages.Prepare) -> None:
+        self._acceptor.receive_prepare(node, message)
         if node != self.identity.node:
             self._observe_request(message.start, message.stop, message.ballot, phase=1)
-        self._acceptor.receive_prepare(node, message)
 
     def _receive_promise(self, node: int, message: messages.Promise) -> None:
         self._overloads.promises[node] = message
@@ -425,7 +425,7 @@ class Replica(ReplicaQueries):
             self._outages.observe_request()
         elif self._learner.known.overlaps(start, stop):
             return  # The acceptor answers with the decisions.
-        elif stop > start + 1:
-            self._takeovers.backlog.observe_request(ballot.node, start, stop)
-        else:
+        elif stop == start + 1:
             self._takeovers.observe_request(start, ballot, phase)
+        elif self._acceptor.has_voted(start, ballot):  # A refused round must stop no takeover.
+            self._takeovers.backlog.observe_request(ballot.node, start, stop)

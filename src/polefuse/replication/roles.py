@@ -164,7 +164,8 @@ class ReplicaRoles:
         self._learner.learn_span(span, is_logged=self._acceptor.has_accepted(span))
         self._takeovers.observe_decision(span)
         self._stream_decisions()
-        if is_newest and self._stream.next_frame < span.start:
+        # In a backlog, the missed decisions are only waiting in queues.
+        if is_newest and self._stream.next_frame < span.start and not self._load.is_backlogged:
             self._stream.request_missed_decisions()
 
     def _stream_decisions(self) -> None:
@@ -181,7 +182,10 @@ class ReplicaRoles:
                 self._reconfigurer.request_seal(frame := decision.frame + PLAN_LEAD_FRAMES)
                 value = self._proposer.proposals.get(frame)  # made while this commit was stalled
                 if value and self._ownership.claim_owner_ballot(frame):
-                    self._proposer.submit_proposal(frame, value, is_owner=True, hedge_ns=0)
+                    hedge_ns = self._timeline.now.monotonic_ns
+                    if self._timing.needs_fewest_voters:
+                        hedge_ns += self._timing.compute_hedge_delay_ns(0)
+                    self._proposer.submit_proposal(frame, value, is_owner=True, hedge_ns=hedge_ns)
         self._publications.publish_decisions(decisions)
         if self._publications.find_held_frame() != NO_FRAME and self._may_repair:
             self._fill_outages()

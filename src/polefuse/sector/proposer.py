@@ -11,6 +11,7 @@ from polefuse.constants import (
     DEADLINE_NS,
     EVIDENCE_WINDOW_FRAMES,
     FRAME_PERIOD_NS,
+    LATEST_CLOSE_NS,
     MILLISECOND_NS,
     PLAN_LEAD_FRAMES,
 )
@@ -79,10 +80,9 @@ class FrameProposer:
         self._plans, self._ingest, self._counters = plans, ingest, counters
         self._sessions = sessions
         self._is_takeover: dict[int, bool] = {}  # by requested frame
-        self._credit = FrameCredit(load.credit, settings.layout.phase_ns)
+        self._credit = FrameCredit(load.credit)
         self._deferral_end_ns = 0
         self._claimed_frame = 0  # the newest for which _credit has decided
-        self._anticipated_frames: list[int] = []  # of _is_takeover, without a decided owner
         self._proposals: dict[int, tuple[bytes, bytes, Owner]] = {}  # by undecided frame
         self._close_times_ns: dict[int, int] = {}  # of _proposals; monotonic
         self._close_timer: CloseTimer | None = None  # of the oldest requested frame
@@ -165,12 +165,6 @@ class FrameProposer:
     def update_requests(self, time_ns: int, requests: list[ProposalRequest]) -> None:
         """Add requests, and remove those whose frames have been decided."""
         decided_frame = self.outcomes.newest_frame
-        for frame in self._anticipated_frames:
-            if frame <= decided_frame + PLAN_LEAD_FRAMES:  # Its owner is known.
-                self._is_takeover.pop(frame, None)
-        self._anticipated_frames = [
-            frame for frame in self._anticipated_frames if frame in self._is_takeover
-        ]
         pending = self._is_takeover | dict(requests)
         self._is_takeover = {key: value for key, value in pending.items() if key > decided_frame}
         self._proposals = {
@@ -184,7 +178,6 @@ class FrameProposer:
         proposal = self._proposals.get(provisional.frame - PLAN_LEAD_FRAMES)
         is_named = proposal is not None and proposal[2] == self._replica.identity
         if is_named and provisional.is_owned and provisional.frame not in self._is_takeover:
-            self._anticipated_frames.append(provisional.frame)
             self.update_requests(time_ns, [ProposalRequest(provisional.frame, is_takeover=False)])
 
     def record_decision(self, time_ns: int, decision: Decision) -> None:
@@ -238,7 +231,8 @@ class FrameProposer:
         collection, node = closing.collection, self._replica.identity.node
         is_abstaining = self.outcomes.result_frame < self.outcomes.newest_frame
         if collection.is_closed or closing.check_close(time_ns, self.pipeline, is_abstaining):
-            yield from self._propose_frame(now, time_ns, collection, closing.plan)
+            grants = closing.plan if self._take_turn(time_ns, collection) else None
+            yield from self._propose_frame(now, time_ns, collection, grants)
             self._propose_shed_frames(now, time_ns)
         else:
             self.announce_close(collection)
@@ -280,6 +274,17 @@ class FrameProposer:
             return True  # Its frames need takeovers.
         slack_ns = DEADLINE_NS - FRAME_PERIOD_NS - age_ns
         return frame - 1 in self._proposals and 0 < slack_ns < load.meter.fusion_ns + load.commit_ns
+
+    def _take_turn(self, time_ns: int, collection: FrameCollection) -> bool:
+        """Return whether to fuse collection now. Otherwise shed it in favour of another sector."""
+        load, frame = self._load, collection.frame
+        if not load.has_competing_frames or frame != self._claimed_frame or collection.is_closed:
+            return True
+        if self._credit.start_fusion(time_ns, load.meter.fusion_ns, load.latest_fusion_offset_ns):
+            return True
+        collection.is_shed = True
+        self._credit.refund_frame()
+        return False
 
     def _get_close_timer(self) -> CloseTimer:
         frame = min(self._is_takeover)
@@ -328,7 +333,7 @@ class FrameProposer:
         if load.has_competing_frames and frame > self._claimed_frame:
             self._claimed_frame = frame
             share = load.frame_share * SKIP_PERIOD_FRAMES / max(plan.served_count, 1)
-            collection.is_shed = not self._credit.claim_frame(frame, share)
+            collection.is_shed = not self._credit.claim_frame(collection.capture_ns, share)
         is_late = load.has_competing_frames and age_ns > load.latest_fusion_offset_ns
         if self._close_times_ns.get(frame - 1) == time_ns - self._replica.clock_offset_ns:
             # Unless it is shed now, it needs another timer.
@@ -336,7 +341,7 @@ class FrameProposer:
         if is_late and not collection.is_shed:
             collection.is_shed = True
             if frame == self._claimed_frame:
-                self._credit.refund_frame(frame)
+                self._credit.refund_frame()
         return collection.is_shed
 
     def _propose_frame(
@@ -346,8 +351,6 @@ class FrameProposer:
         frame = collection.frame
         is_takeover = self._is_takeover.pop(frame)
         is_late = time_ns - collection.capture_ns > self._load.latest_fusion_offset_ns
-        if frame in self._anticipated_frames and (is_late or not collection.log):
-            return  # This replica may be cut off, and another one may have a result.
         if is_late and not is_takeover and self._replica.is_passed_over:
             return  # An abstain could precede the standby's result.
         # A takeover of a frame that this replica has already proposed reuses that proposal.
@@ -361,7 +364,22 @@ class FrameProposer:
             self._counters.proposed_frame_count += 1
             if grants is not None:
                 self.proposed_collection = collection
+                is_cut_off = self._lacks_decisions(collection) and not (
+                    is_takeover or self._replica.has_heard_peer_since(frame - 1)
+                )
+                if is_cut_off and unpack_outcome(self._proposals[frame][0]).abstain_reasons.any():
+                    return  # The standby knows the evidence in those decisions, and takes over.
         self._replica.propose_outcome(now, frame, *self._proposals[frame])
+
+    def _lacks_decisions(self, collection: FrameCollection) -> bool:
+        """Return whether the previous frame is undecided here, and overdue or another owner's."""
+        frame = collection.frame - 1
+        is_overdue = collection.close_ns >= collection.capture_ns + LATEST_CLOSE_NS
+        return (
+            self.outcomes.newest_frame < frame
+            and (is_overdue or frame not in self._proposals)
+            and len(collection.plan.receivers) > 1
+        )
 
     def _build_proposal(
         self,
@@ -375,7 +393,8 @@ class FrameProposer:
         collection.is_closed = True
         is_skipping = self._load.is_shedding
         # In an overload, uploads are missing because their grants were late.
-        if grants is not None and not (is_skipping or collection.is_provisional):
+        lacks_grants = is_skipping or self._load.is_backlogged
+        if grants is not None and not (lacks_grants or collection.is_provisional):
             plans.receivers.decided_frame = self.outcomes.newest_frame
             plans.receivers.observe_frame(collection, grants, self._pipeline_settings)
         frame = collection.frame + PLAN_LEAD_FRAMES
@@ -410,6 +429,7 @@ class FrameProposer:
         lag_ns = 0 if is_takeover else time_ns - self.deadline_ns
         load.record_proposal(grants is not None and may_fuse, age_ns, lag_ns)
         if grants is not None and may_fuse and collection.frame > pipeline.fusion.newest_frame:
+            is_failover |= self._lacks_decisions(collection)
             reason = AbstainReason.FAILOVER if is_failover else AbstainReason.NO_EVIDENCE
             if is_skipping:
                 # With skipped frames in the evidence window, one missing upload is an abstain.

@@ -308,6 +308,8 @@ class SectorReplica(SectorQueries):
             is_due = time_ns >= early.deadline_ns - RELEASE_SLACK_NS
             if is_due or effects.decisions or effects.read_answers:
                 effects.decisions += early.release_decisions(time_ns)
+            if early.deadline_ns != NEVER_NS:
+                early.advance_deadline(time_ns, self._load.meter.timer_lag_ns)
         if answers := effects.read_answers:
             time_ns = now.monotonic_ns + self.clock_offset_ns
             is_synchronized = self._replica.is_clock_synchronized

@@ -100,10 +100,10 @@ class EarlyAbstains:
         self._update_deadline()
 
     def advance_deadline(self, time_ns: int, timer_lag_ns: int) -> None:
-        """Make the release due now if a timer that lags by timer_lag_ns would miss DEADLINE_NS."""
+        """Release at the earliest time if a timer that lags by timer_lag_ns would be too late."""
         capture_ns = self._get_capture_ns(self._held[0].frame)
-        if capture_ns <= time_ns and self.deadline_ns + timer_lag_ns >= capture_ns + DEADLINE_NS:
-            self.deadline_ns = min(self.deadline_ns, time_ns)
+        if self.deadline_ns + timer_lag_ns >= capture_ns + DEADLINE_NS:
+            self.deadline_ns = min(self.deadline_ns, max(time_ns, capture_ns))
 
     def release_decisions(self, time_ns: int = NEVER_NS) -> list[Decision]:
         """Return the held decisions of the frames that were captured by time_ns."""

@@ -7,7 +7,7 @@ from tests.support.sector.shared_workers import SharedWorkers
 
 
 def set_shares(load, frame_share, *_):
-    load.frame_share = load.planned_share = frame_share
+    load.frame_share = load.planned_share = load._mean_share = frame_share
     load._frame_shares.append(frame_share)
 
 

@@ -83,6 +83,11 @@ class FrameTiming:
         return self._has_slow_disks or self._load.needs_parallel_writes
 
     @property
+    def needs_fewest_voters(self) -> bool:
+        """Whether a third vote that no timeout calls for would only add to the queues."""
+        return self._load.is_short_of_time
+
+    @property
     def can_replace_slow_owner(self) -> bool:
         """Whether this replica has the time and the quorum to take over from a running owner."""
         return self._load.has_time_for_takeover and self._are_peers_sending
@@ -198,6 +203,8 @@ class FrameTiming:
         is_late = offset_ns > _LATE_PROPOSAL_NS and self._load.needs_both_voters
         if is_late and self._are_peers_sending:
             return 0  # The two peers then decide the frame, even if this worker stalls.
+        if self._load.is_shedding and self._load.has_silent_peer(self._timeline.now.monotonic_ns):
+            return 0  # The proposal may have waited for that peer's frames.
         delay_ns = 0
         if self.are_members_near:
             # The longer durations include this worker's queue, which the proposal has left.

@@ -124,6 +124,13 @@ class Acceptor:
                     return record.span == span and not self._is_held(vote)
         return False
 
+    def has_voted(self, frame: int, ballot: Ballot) -> bool:
+        """Return whether ballot is the highest for which this replica has voted on frame."""
+        votes = self._votes.list_tail(frame)
+        return (
+            max((item[2] for item in votes if item[0] <= frame < item[1]), default=None) == ballot
+        )
+
     def get_sealed_frame(self) -> int | None:
         """Return the undecided frame that may decide a new epoch."""
         frame = self._sealed_frame

@@ -154,7 +154,13 @@ class Proposer:
             previous, voters = self._previous_round, self._find_voters(epoch, frame)
             nodes, ballot = voters.nodes, self._owner_ballot
             if now_ns < hedge_ns and previous is not None and previous.epoch is epoch:
-                nodes = tuple({self._membership.node, *previous.weights})
+                peers = [node for node in previous.weights if node != self._membership.node]
+                if self._timing.needs_fewest_voters:
+                    # Two peers that have once voted before this replica would keep doing so.
+                    weights = {self._membership.node: compute_vote_weight(frame, self._fence.frame)}
+                    weights |= {node: previous.weights[node] for node in peers[:1]}
+                    peers = peers[:1] if voters.is_quorum(weights) else peers
+                nodes = tuple({self._membership.node, *peers})
                 if any(map(self._timing.has_failed, nodes)):
                     nodes = voters.nodes
                 elif (slow_node := self._membership.slow_node) not in (None, self._membership.node):

@@ -297,13 +297,12 @@ class TakeoverScheduler:
             return close_ns + max(timing.timeout_ns, FRAME_PERIOD_NS)
         if owner_node == membership.slow_node or self._is_owner_silent(frame, state):
             return max(close_ns - timing.farthest_round_trip_ns - max(timing.work_ns, 0), 0)
+        if state.is_owner_overloaded:  # A takeover can only abstain, so it waits while it may.
+            return timing.compute_failure_offset_ns(close_ns, LATEST_TAKEOVER_NS)
         # A result without uploads is the last resort.
         has_uploads = membership.node in state.receivers or not state.receivers
         timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
         offset_ns = timing.compute_takeover_offset_ns(close_ns, owner_node, timeout_ns)
-        if state.is_owner_overloaded:
-            latest_ns = timing.compute_failure_offset_ns(close_ns, LATEST_TAKEOVER_NS)
-            offset_ns = min(offset_ns, latest_ns)
         if not self._load.has_failover_queues:
             return offset_ns
         # Queues lengthen the measured durations, but the other sectors reveal a failure sooner.

@@ -17,20 +17,23 @@ takes over a frame acts at once as if its utilization were 35% higher. Between 0
 0.9, it grants short windows, so that its next plan applies sooner.
 
 A worker runs short timers first, and then fuses the oldest frame. A fusion of over 12 ms lets the
-other sectors' votes and relays run between its steps. A frame abstains if its fusion would end
-after 235 ms, by the median of the worker's recent fusions. A worker over 0.7 adds the second
-longest of its last five commits, and a new owner's first fusion counts three times. A burst of
-steal time sheds only such frames.
+other sectors' votes and relays run between its steps, on a saturated worker only while it can still
+end within 75 ms. A frame abstains if its fusion would end after 235 ms, by the median of the
+worker's recent fusions. A worker over 0.7 adds the second longest of its last five commits, and a
+new owner's first fusion counts three times. A burst of steal time sheds only such frames.
 
 An overload starts once a saturated worker has refused a frame or had a queue of 50 ms in 6 of 11
 frame periods, after 4 late decisions in a row, or with a round for a backlog. Neither a pause nor
 the frames that it delays count. The worker then estimates which share of the frames fits, from its
-utilization, its queue and the frames that it has fused. It plans uploads for that share, and
-spreads it evenly over its sectors and over time. The other frames are shed: they abstain with
-`overload`. A fusion must now end by 155 ms, which leaves time for a takeover. It does not start
-while a peer has just fallen silent, or if it would hold the votes on the previous frame too long.
-The worker receives its sectors' uploads without a standby, and gives reads 1% of the core. The
-metrics `economy_frames_total` and `overload_frames_total` count cheaper plans and frames during an
+utilization, its queue and the frames that it has fused, and spreads that share evenly over its
+sectors and over time. The other frames are shed: they abstain with `overload`. Plans act a second
+later, so they grant uploads for more frames, and for at least half unless none fits.
+
+A fusion must now end by 145 ms, which leaves time for a takeover, or start by 80 ms. It does not
+start while a peer has just fallen silent, if it would hold the votes on the previous frame too
+long, or if a sector that has waited longer would lose its frame. The worker receives its sectors'
+uploads without a standby, which takes over only at 180 ms. Reads get 1% of the core. The metrics
+`economy_frames_total` and `overload_frames_total` count cheaper plans and frames during an
 overload.
 
 A shed frame is proposed together with the frame before it, up to 90 ms before its own capture, so

@@ -21,8 +21,9 @@ _FUSION_DECAY: Final = 1 / 16
 _FUSION_MEMORY_NS: Final = 8 * FRAME_PERIOD_NS
 # A fusion that takes the first time lets the worker serve its other sectors after the second.
 _MIN_SPLIT_FUSION_NS, _MAX_STEP_NS = 12 * MILLISECOND_NS, 4 * MILLISECOND_NS
-# With has_long_pauses, a fusion that has less time left no longer yields.
-_MIN_REMAINDER_NS: Final = 16 * MILLISECOND_NS
+# With has_long_pauses, a fusion no longer yields if less than the first time is left, or if it
+# would end after the second.
+_MIN_REMAINDER_NS, _MAX_SPLIT_FUSION_NS = 16 * MILLISECOND_NS, 75 * MILLISECOND_NS
 
 Result = TypeVar("Result")
 
@@ -70,6 +71,11 @@ class WorkMeter:
         """The end of the latest recorded pause."""
         return self._pause_ns[1]
 
+    @property
+    def is_fusion_ending(self) -> bool:
+        """Whether the work that is running has finished a fusion."""
+        return self._ending_fusion_ns is not None
+
     def record_work(self, start_ns: int, now_ns: int) -> None:
         """Record that frame work has run since start_ns. Overlaps count once."""
         self._work_ns += self._add_busy_time(start_ns, now_ns)
@@ -96,6 +102,7 @@ class WorkMeter:
             if self.has_long_pauses:
                 remaining_ns = self.undisturbed_fusion_ns - self.slowdown * (cpu_ns + step_ns)
                 is_split &= remaining_ns > _MIN_REMAINDER_NS
+                is_split &= paused_ns + self.undisturbed_fusion_ns < _MAX_SPLIT_FUSION_NS
             if is_split and self.slowdown * step_ns >= _MAX_STEP_NS:
                 yield
                 cpu_ns, start_cpu_ns = cpu_ns + step_ns, self._read_cpu_ns()
@@ -147,7 +154,8 @@ class WorkMeter:
         durations_ns = sorted(end - start for start, end in self._fusion_ends_ns.items())
         if not durations_ns:  # Otherwise no frame might be fused and measured again.
             decay = 1 - _FUSION_DECAY / self.slowdown
-            self._fusion_cpu_ns.append(round(self._fusion_cpu_ns[-1] * decay))
+            samples_ns = [round(item * decay) for item in self._fusion_cpu_ns]
+            self._fusion_cpu_ns = deque(samples_ns, _FUSION_SAMPLE_COUNT)
         self.undisturbed_fusion_ns = round(self.slowdown * median_low(self._fusion_cpu_ns))
         self.fusion_ns = self.slow_fusion_ns = self.undisturbed_fusion_ns
         if len(durations_ns) > 1:

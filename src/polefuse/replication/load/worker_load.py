@@ -61,13 +61,15 @@ _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
 LATEST_TAKEOVER_NS: Final = 180 * MILLISECOND_NS
 # Below this share, a fusion must end by this offset, so that its commit precedes a takeover. Above
 # it, that rule would keep a worker shedding whose frames are all on time.
-_DEEP_OVERLOAD_SHARE, _OVERLOAD_PROPOSAL_NS = 0.75, 155 * MILLISECOND_NS
+_DEEP_OVERLOAD_SHARE, _OVERLOAD_PROPOSAL_NS = 0.75, 145 * MILLISECOND_NS
 # A fusion that is too long for that may start until this offset.
 _MIN_FUSION_LIMIT_NS: Final = 80 * MILLISECOND_NS
 # A fusion that seeds its slots first, with its commit, as a multiple of a usual fusion.
 _SEEDING_FACTOR: Final = 3
 # For this long after a peer's failure, a commit waits this much longer than the measured ones.
 _FAILOVER_ONSET_NS, _FAILOVER_MARGIN_NS = _HOLD_NS, 30 * MILLISECOND_NS
+# In an overload, a commit can wait for a fusion that the measured ones did not meet.
+_OVERLOAD_MARGIN_NS: Final = 15 * MILLISECOND_NS
 _CLOSE_MARGIN_NS: Final = 25 * MILLISECOND_NS
 # A backlog lasts this long after its latest sign.
 _BACKLOG_HOLD_NS: Final = 2 * DEADLINE_NS
@@ -76,11 +78,15 @@ _ABSTAIN_COST: Final = 0.35
 # After this many late decisions in a row, no frame is fused, and the plans are cut quickly.
 _MAX_LATE_COUNT: Final = 4
 _DEMAND_INTERVAL_COUNT: Final = 4
-# Plans act frames later, and a queue hides how many frames would fit once it has drained. So their
-# share falls per interval only by this, plus the lag as a share of the next time.
+# A queue hides how many frames would fit once it has drained. So the mean share falls per interval
+# only by this, plus the lag as a share of the next time.
 _MIN_SHARE_DECREASE, _DRAIN_NS = 0.02, SECOND_NS
 _BACKLOG_SHARE_DECREASE: Final = 0.2
 _SHARE_SMOOTHING: Final = 1 / 3
+# Plans exceed the mean share by the margin, and serve every second frame while any frames fit.
+_PLAN_MARGIN, _MIN_PLANNED_SHARE = 0.1, 0.5
+# A worker that fuses this long at a time delays the votes that it is asked for.
+_LONG_FUSION_NS: Final = 40 * MILLISECOND_NS
 # Frames are shed in advance after a shortage in this many of GRANT_HORIZON_FRAMES intervals. A
 # plan acts that late, so it would outlast a briefer one.
 _MIN_SHORTAGE_COUNT: Final = 6
@@ -97,7 +103,7 @@ class WorkerLoad:
     Attributes:
         utilization: The recent mean of WorkSample.utilization. It excludes background work.
         frame_share: The share of frames to fuse now.
-        planned_share: The share of frames for which poles upload. It ignores brief queues.
+        planned_share: The share of frames for which poles upload, from which those are chosen.
         lacks_cpu: Whether much of the worker's CPU time is being taken from it.
         needs_relief: Whether it has recently lost about half. Its peers then fuse its frames and
             serve its subscribers even if they are busy: see journal/slow-survivor.md.
@@ -111,7 +117,7 @@ class WorkerLoad:
     ) -> None:
         self.level = LoadLevel.NORMAL
         self.utilization = 0.0
-        self.frame_share = self.planned_share = 1.0
+        self.frame_share = self.planned_share = self._mean_share = 1.0
         self.lacks_cpu = self.needs_relief = False
         self.commit_ns = 0
         self.credit = FrameCredit()
@@ -185,6 +191,8 @@ class WorkerLoad:
     @property
     def needs_both_voters(self) -> bool:
         """Whether a late proposal is worth a third vote."""
+        if self.is_shedding:  # One of the peers is probably not in a fusion.
+            return self.meter.is_fusion_ending and self.meter.fusion_ns > _LONG_FUSION_NS
         return self.has_failover_queues and self._can_help_peers
 
     @property
@@ -192,6 +200,11 @@ class WorkerLoad:
         """Whether its own work has not just saturated this worker, as it does in an overload."""
         cpu_share = self._sample.utilization - max(self._sample.stolen_share, 0)
         return cpu_share < _THRESHOLDS[LoadLevel.SATURATED] and not self.is_shedding
+
+    @property
+    def _min_silence_ns(self) -> int:
+        """The silence from which a peer may have failed. An overloaded one is silent in fusions."""
+        return _MAX_MESSAGE_GAP_NS + self.meter.undisturbed_fusion_ns * self.is_shedding
 
     @property
     def needs_parallel_writes(self) -> bool:
@@ -232,12 +245,13 @@ class WorkerLoad:
     @property
     def latest_fusion_offset_ns(self) -> int:
         """The offset from capture after which a frame abstains instead of being fused."""
-        if self.planned_share < _DEEP_OVERLOAD_SHARE:
+        if self._mean_share < _DEEP_OVERLOAD_SHARE:
             fusion_ns = self.meter.fusion_ns
             offset_ns = max(_OVERLOAD_PROPOSAL_NS - fusion_ns, _MIN_FUSION_LIMIT_NS)
-            return min(offset_ns, _LATEST_DECISION_NS - fusion_ns - self.commit_ns)
+            return min(offset_ns, _LATEST_DECISION_NS - fusion_ns - self._slow_commit_ns)
         if self.is_shedding or self._is_shortage_lasting:
             duration_ns = self.meter.slow_fusion_ns + self.commit_ns
+            duration_ns += _OVERLOAD_MARGIN_NS * self.is_shedding
         else:  # A brief stall says little about the next fusion and commit.
             is_queued = self.level >= LoadLevel.ECONOMY
             duration_ns = self.meter.fusion_ns + self._slow_commit_ns * is_queued
@@ -293,7 +307,7 @@ class WorkerLoad:
         """Return whether a peer that sends in every frame period has just fallen silent."""
         return any(
             self._message_gaps_ns[node] < FRAME_PERIOD_NS
-            and max(self._message_gaps_ns[node], _MAX_MESSAGE_GAP_NS) < now_ns - time_ns
+            and max(self._message_gaps_ns[node], self._min_silence_ns) < now_ns - time_ns
             and now_ns - time_ns < LATEST_PROPOSAL_NS
             for node, time_ns in self._message_times_ns.items()
         )
@@ -307,7 +321,7 @@ class WorkerLoad:
         """Return the time from which node has probably failed, unless it sends another message."""
         if node not in self._message_times_ns:
             return NEVER_NS
-        timeout_ns = max(2 * self._message_gaps_ns[node], _MAX_MESSAGE_GAP_NS)
+        timeout_ns = max(2 * self._message_gaps_ns[node], self._min_silence_ns)
         return self._message_times_ns[node] + min(timeout_ns, LATEST_PROPOSAL_NS)
 
     def record_work(self, start_ns: int, now_ns: int) -> None:
@@ -355,8 +369,9 @@ class WorkerLoad:
 
     def record_backlog(self) -> None:
         """Shed all frames, since a backlog yields no decisions that could show the overload."""
-        self.frame_share = self.planned_share = 0.0
-        self._frame_shares.append(0.0)
+        self.frame_share = self._mean_share = 0.0
+        self._update_planned_share()
+        self._frame_shares.append(self.planned_share)
         self.level = LoadLevel.OVERLOADED
 
     def record_takeover(self, now_ns: int) -> None:
@@ -435,21 +450,33 @@ class WorkerLoad:
         is_failover = self.is_shedding and self._has_new_failure()
         if has_backlog or (is_failover and self.has_silent_peer(self.meter.interval_start_ns)):
             self.frame_share = 0.0
-            self.planned_share = max(self.planned_share - _BACKLOG_SHARE_DECREASE, 0.0)
+            self._mean_share = max(self._mean_share - _BACKLOG_SHARE_DECREASE, 0.0)
         elif self.is_shedding or (self._is_shortage_lasting and has_shortage and self._has_refusal):
             share = self._estimate_share(lag_ns)
-            change = share - self.planned_share
+            change = share - self._mean_share
             change = max(change * _SHARE_SMOOTHING, -_MIN_SHARE_DECREASE - lag_ns / _DRAIN_NS)
-            self.planned_share = 1.0 if share == 1 else self.planned_share + change
-            self.frame_share = max(share, self.planned_share)
+            self._mean_share = 1.0 if share == 1 else self._mean_share + change
+            self.frame_share = max(share, self._mean_share)
+        self._update_planned_share()
         self._frame_shares.append(self.planned_share)
         self._frame_count = self._fused_count = self._lag_sum_ns = 0
         self._has_refusal = False
 
+    def _update_planned_share(self) -> None:
+        """Plans act a second later, so they keep spare frames, whose uploads cost little."""
+        if self._mean_share == 1:
+            self.planned_share = 1.0
+        elif self._mean_share > _PLAN_MARGIN:
+            share = max(self._mean_share + _PLAN_MARGIN, _MIN_PLANNED_SHARE)
+            self.planned_share = min(share, 1 - _PLAN_MARGIN)
+        else:  # A backlog usually drains before this reaches 0.
+            share = min(self.planned_share, _MIN_PLANNED_SHARE)
+            self.planned_share = max(share - _MIN_SHARE_DECREASE, 0.0)
+
     def _estimate_share(self, lag_ns: int) -> float:
         """Return the share of the frames that were fused, plus those that the idle time allows."""
         demand, frame_count, fused_count = map(fmean, zip(*self._demands, strict=True))
-        served_share = fused_count / frame_count if frame_count else self.planned_share
+        served_share = fused_count / frame_count if frame_count else self._mean_share
         demand += 2 * max(lag_ns - _TARGET_LAG_NS, 0) / _DRAIN_NS
         cost = _ABSTAIN_COST + (1 - _ABSTAIN_COST) * served_share
         fusion_demand = frame_count * self.meter.undisturbed_fusion_ns / FRAME_PERIOD_NS
