@@ -48,10 +48,23 @@ This was before shards of three and the overload work, on a host that withheld m
 | [Fusion of detections](fusion-profile.md) | 9 to 15% of fusion; nothing for the other bundles |
 | [No scan of all routes per frame](bug-epoch-change-in-every-frame.md) | A tenth of a core per worker at 13,500 intersections, by calculation |
 
+## `detections` with equal shards
+
+The two rows above differ in more than their bundle. A site with a worker for each sector has no shards, so the 100 intersections paid for every frame's commit three times as often as the 200.
+`benchmarks.server_stages` separates that, with 75 intersections, TLS and its own timers. The bundles alternated. The generator cannot play 200 intersections of a recording on the four cores that we had.
+
+| ms per result | `detections` | `compact` | Ratio |
+|---|---|---|---|
+| One sector per shard | 0.625 | 0.534 | 1.17 |
+| Three | 0.427, 0.454, 0.497 | 0.318, 0.346, 0.372 | 1.34, 1.31, 1.34 |
+
+In the first pair with three, fusion and calibration explain 0.094 of the difference of 0.109 ms, and the planner's search for omissions 0.011. Every other stage is equal within 0.003.
+So no cost outside fusion was worth removing, and the sizing now divides by 1.35 instead of 1.8. The recording is synthetic.
+
 ## What stands in the way
 
-- **`detections`, which real sites use, is the worst gap.** Its fusion takes about 0.17 ms per result in replays, twice that of `compact`, mostly in the scalar existence model. That explains only a third of the 0.28 ms between the two rows above.
-  Its site is half as large, and we did not separate that effect. The fixes of radar echoes, knocks and neighbours' surveys added work that nobody timed. Profile real workers with it at 200 intersections first.
+- **`detections`, which real sites use, is the worst gap.** Its fusion takes about 0.17 ms per result in replays, twice that of `compact`, mostly in the scalar existence model.
+  The fixes of radar echoes, knocks and neighbours' surveys added work that nobody timed.
 - **About 0.15 ms per result grows with frames,** against 0.05 for its system calls and ciphers. Two proofs need 8 of a frame's 11 cold wake-ups, and only larger shards divide them. Shards of four made a third of the takeovers with `detections` abstain.
 - **About 0.13 ms grows with uploads and streams,** against 0.04, without a hot spot.
 - **600 intersections need 2.1 cores at 0.35 ms, and two survivors have 2.** They fit only in economy plans and on a quiet host.
