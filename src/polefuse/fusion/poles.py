@@ -61,6 +61,7 @@ POLE_DTYPE: Final = np.dtype(
         ("offset_voter_counts", np.int32, OFFSET_BIN_COUNT),
         ("large_offsets_m", np.complex64, OFFSET_BIN_COUNT),
         ("offset_voter_ids", np.uint32, (OFFSET_BIN_COUNT, OFFSET_VOTER_COUNT)),
+        ("offset_ranges_m", np.float32, (OFFSET_BIN_COUNT, 2)),  # of the nearest and furthest token
     ],
     align=True,
 )

@@ -3,6 +3,9 @@
 Such tokens start slots of their own, each of which moves in lockstep with one that the own poles
 report. Real vehicles do that too, but not several pairs at one offset, while the pole matches no
 vehicle directly. Each pole has one candidate per bearing, with a cumulative sum of its evidence.
+
+Where two fields of view meet, each vehicle of a platoon pairs with the next one, but only within
+one headway of that border. So the pairs must also span a longer distance than their offset.
 """
 
 from typing import Final
@@ -21,6 +24,7 @@ _MIN_SPEED_M_S: Final = 2.0  # Queues keep their offsets anyway.
 _SPEED_TOLERANCE_M_S, _SPEED_TOLERANCE_SHARE = 0.5, 0.1
 _MISMATCH_COST: Final = 2.0  # A sample that fits the candidate gains 1.
 _MIN_EVIDENCE, _MAX_EVIDENCE = 6.0, 20.0
+_SPAN_MARGIN_M: Final = 12.0  # for oblique borders, uneven headways and slots that coast
 
 
 @internal_kernel
@@ -41,8 +45,10 @@ def get_applied_offset(pole: Record, index: int) -> complex:
     """Return the offset of the pole's tokens in bin index, or 0 unless it is established."""
     if pole.offset_evidence[index] < _MIN_EVIDENCE:
         return 0j
+    offset_m, ranges_m = complex(pole.large_offsets_m[index]), pole.offset_ranges_m[index]
     is_established = pole.offset_voter_counts[index] == OFFSET_VOTER_COUNT
-    return complex(pole.large_offsets_m[index] * is_established)
+    is_established &= ranges_m[1] - ranges_m[0] > measure_length(offset_m) + _SPAN_MARGIN_M
+    return complex(offset_m * is_established)
 
 
 @internal_kernel
@@ -61,13 +67,16 @@ def record_sample(
 ) -> None:
     """Record that token, in bin index, is reported at offset_m from the moving object_id."""
     evidence, count = pole.offset_evidence[index], pole.offset_voter_counts[index]
+    ranges_m = pole.offset_ranges_m[index]
     if evidence == 0 and measure_length(offset_m) > _MIN_OFFSET_M:
         pole.large_offsets_m[index], count = offset_m, 0
+        ranges_m[0] = ranges_m[1] = token.range_m
     elif not is_expected_offset(pole, index, token, offset_m):
         pole.offset_evidence[index] = max(evidence - _MISMATCH_COST, 0)
         return
     pole.offset_evidence[index] = min(evidence + 1, _MAX_EVIDENCE)
     pole.large_offsets_m[index] += _OFFSET_GAIN * (offset_m - pole.large_offsets_m[index])
+    ranges_m[0], ranges_m[1] = min(ranges_m[0], token.range_m), max(ranges_m[1], token.range_m)
     is_new = count < OFFSET_VOTER_COUNT
     for voter in range(count):
         is_new &= pole.offset_voter_ids[index, voter] != object_id
