@@ -225,6 +225,24 @@ def test_restart_continues_the_call_of_a_zone_without_activity(answer, is_called
     assert bank.get_group_bits(0)[GROUP] == is_called
 
 
+@pytest.mark.parametrize(
+    ("rectangles", "is_called"),
+    [
+        ([(0, -14, 7, -10)], True),  # at the stop line
+        ([(0, -12, 7, -10), (0, -14, 7, -12)], True),
+        ([(5, -30, 7, -10)], False),  # beside the lane's centre
+        ([(0, -30, 7, -28)], False),
+    ],
+)
+def test_zone_calls_if_a_car_can_stand_where_nobody_has_been_seen(rectangles, is_called):
+    bank = DetectorBank(ControllerSettings(0, "cabinet", "private"))
+    bank.set_map(build_map([build_zone()]), 200)
+    area = UnobservedArea(rectangles, [], is_provisional=True)
+    for time_s in range(10):
+        bank.add_result(build_frame([], time_s, unobserved_area_m=area), START_S + time_s, time_s)
+    assert bank.get_group_bits(9)[GROUP] == is_called
+
+
 def test_pulses_stay_apart_on_a_slow_link():
     traffic = join_traffic(
         *(

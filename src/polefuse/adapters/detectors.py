@@ -24,6 +24,8 @@ GroupBits = dict[Group, int]
 
 # A zone with more than this share in a provisional area has had no traffic of its own.
 _MIN_PROVISIONAL_SHARE: Final = 0.5
+# A smaller part counts if a car can stand in it. Learned coverage ends within half a lane of one.
+_CAR_WIDTH_M, _CAR_AREA_M2 = 2.2, 9.0
 
 
 def _convert_zone(zone: Zone) -> DetectorZone:
@@ -186,16 +188,15 @@ class DetectorBank:
     def _find_unobserved_zones(self, result: Result, monotonic_s: float) -> set[int]:
         """A provisional area may only lack traffic, so it counts after no_activity_s."""
         if (area := result.get_unobserved_area()) != self._area:
-            min_share = _MIN_PROVISIONAL_SHARE * area.is_provisional
             self._area, self._covered = area, set()
             for index, state in enumerate(self._states):
-                if _compute_unobserved_share(state, area) <= min_share:
+                if not _is_unobserved(state, area, area.is_provisional):
                     state.unverified_since_s = None
                     continue
                 self._covered.add(index)
                 if area.is_provisional and state.unverified_since_s is None:
                     earlier = self.earlier_area
-                    is_due = earlier and _compute_unobserved_share(state, earlier) > min_share
+                    is_due = earlier and _is_unobserved(state, earlier, True)
                     state.unverified_since_s = -math.inf if is_due else monotonic_s
                 elif not (area.is_provisional or result.is_incomplete):
                     state.unverified_since_s = -math.inf  # It holds while a pole declares anew.
@@ -207,7 +208,15 @@ class DetectorBank:
         return {index for index, time_s in times_s if time_s is not None and time_s <= latest_s}
 
 
-def _compute_unobserved_share(state: ZoneState, area: UnobservedArea) -> float:
-    vehicles = area.vehicles if state.classes & VEHICLE_CLASSES else []
+def _is_unobserved(state: ZoneState, area: UnobservedArea, is_provisional: bool) -> bool:
+    polygon, vehicles = state.zone.polygon, area.vehicles if state.classes & VEHICLE_CLASSES else []
     pedestrians = area.pedestrians if "pedestrian" in state.classes else []
-    return max(compute_covered_share(state.zone.polygon, item) for item in (vehicles, pedestrians))
+    shares = [compute_covered_share(polygon, item) for item in (vehicles, pedestrians)]
+    if max(shares) > _MIN_PROVISIONAL_SHARE * is_provisional:
+        return True
+    if shares[0] * polygon.area < _CAR_AREA_M2:
+        return False
+    part = shapely.union_all([polygon & shapely.box(*rectangle) for rectangle in vehicles])
+    centres = part.buffer(-_CAR_WIDTH_M / 2, join_style="mitre")
+    pieces = shapely.get_parts(centres.buffer(_CAR_WIDTH_M / 2, join_style="mitre"))
+    return bool((shapely.area(pieces) >= _CAR_AREA_M2).any())
