@@ -10,4 +10,5 @@
 
 **Cost.** The faulty sensor's false positions are unobserved too.
 
-**Open.** A road user that only the faulty sensor sees is marked where that sensor reports it, so its true position is left to the maps.
+**The faulty sensor's own road users** were at first marked only where it reports them. Each token is now also placed under the turn with the most votes, and both spots are unobserved unless the result lists an object at one.
+The test's second case covers that. The vehicles of a late sensor are still marked only where it reports them, with a margin of 4 m.

@@ -20,3 +20,17 @@ Most had been fixed since they were listed. The scenes are seeds 100 to 111, whi
 
 The other intersection of `other_traffic` has the same signal timing, so its queues match, and so do their departures. On seeds 100 to 107, five poles were verified within 10 s, and only one was excluded at 60 s.
 In the other three, the agreement of moving road users reached its minimum, but the evidence of misses stayed at 2 or less, against a threshold of 7. The likely cause is that matches of standing vehicles erase it. No fix was tried.
+
+## The claims without a test
+
+Each was run on new seeds from 300, after [the test of lone poles](bug-lone-pole-turned-sensor.md) was added.
+
+| Claim | Result | Verdict |
+|---|---|---|
+| A wrong survey causes duplicates until it is found. | A shift of 65 m in a crowd is found after 2.5 to 5 s. | A limit |
+| That pole is readmitted for 5 s. | In none of 12 scenes of 40 s | Not reproduced, and removed. No change was aimed at it. |
+| A healthy pole is excluded beside two late ones. | In none of 12 scenes, with 0.3 to 1 s | The same |
+| A 5° turn of a lone pole is missed. | 12 of 12 are corrected within 0.5 s. | The same |
+| Ghosts beside most vehicles exclude their pole. | With 80%, 3 of 3 scenes with echoes, and 1 of 3 with trailers | Open, as `ghosts_beside_most`. A sensor that turns in a shared view gives the same tokens. No attempt. |
+| A turned sensor's road users are unobserved at the wrong position. | Reproduced | [Fixed](bug-turned-sensor-hides-road-users.md) |
+| Learned coverage is lost at a restart. | Reproduced for replicas and for agents | Open, as `learned_coverage`. It errs on the safe side. No attempt. |

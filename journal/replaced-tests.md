@@ -382,3 +382,8 @@ It found three more to be weaker, for the reasons given above: the standby's two
 
 It also compared the five files that have left `known_issues/` since 01a55688: `test_faint_conflicts`, `test_fault_schedules`, `test_frozen_cameras`, `test_skewed_turns` and `test_turning_vehicles`. No replacement is weaker, and all ten original cases pass on today's source.
 The frozen cameras' is `test_encoded_frozen_picture_is_found_within_10_s`.
+
+## Lone poles and other traffic
+
+- `half_of_a_lone_pole` moved unchanged to `fusion/calibration/test_lone_poles.py`.
+- `other_traffic` moved to `fusion/calibration/test_other_traffic.py`. It now needs the exclusion at 60 s instead of at any time before, and none of another pole.

@@ -1,11 +1,7 @@
-"""Faulty sensors that keep their pole fused."""
+"""Faulty sensors that keep their pole fused, and ghosts that exclude a correct one."""
 
-import numpy as np
-
-from tests.support.fusion.detection_site import Case, DetectionSite
 from tests.support.fusion.proposals import watch_site
-from tests.support.fusion.signal_traffic import generate_traffic
-from tests.support.fusion.turned_sensors import HALVES, TwoSensorSite
+from tests.support.fusion.turned_sensors import CAMERA_AND_RADAR, HALVES, GhostSite, TwoSensorSite
 from tests.support.known_issues import mark_known_issue
 
 
@@ -19,29 +15,17 @@ def test_pole_with_one_sensor_slightly_turned_is_found():
     assert counts["false"] < 0.01 * counts["road_user"]
 
 
-class OtherTrafficSite(DetectionSite):
-    """Pole 1 reports the road users of another intersection with the same lanes."""
-
-    def __init__(self, seed):
-        self._other_users = generate_traffic(np.random.default_rng(seed + 999), 60)
-        super().__init__(Case(seed, duration_s=60))
-
-    def _detect_users(self, sensor, name, users, time_s):
-        users = self._other_users if sensor is self.sensors[1] else users
-        return super()._detect_users(sensor, name, users, time_s)
+@mark_known_issue("fusion joins the copies of two sensors, whose paths are then only half turned")
+def test_lone_pole_with_one_sensor_slightly_turned_is_flagged():
+    for seed in (200, 201, 203):
+        site = TwoSensorSite(seed, CAMERA_AND_RADAR, 1, noise_m=0.3)
+        site.run_until(site.convert_time(40))
+        site.turns_deg["camera"] = 5
+        site.run_until(site.convert_time(80))
+        assert site.get_fusion().pole_health.is_doubtful[0]
 
 
-@mark_known_issue("a pole that has never agreed may watch other lanes")
-def test_pole_that_reports_other_traffic_from_the_start_is_excluded():
-    for seed in range(100, 103):
-        assert any(not health.weights[1] for health in watch_site(OtherTrafficSite(seed), 60))
-
-
-@mark_known_issue("a pole has one pose, and no partner shows that its sensors disagree")
-def test_turned_half_of_a_lone_pole_is_flagged_or_corrected():
-    site = TwoSensorSite(1, HALVES, 1)
-    site.run_until(site.convert_time(25))
-    site.turns_deg["left"] = 10
-    site.run_until(site.convert_time(50))
-    counts = site.count_errors(70)
-    assert counts["flagged"] > 190 or counts["missed"] < 0.01 * counts["road_user"]
+@mark_known_issue("a ghost at one angle from each vehicle is what a turned sensor reports")
+def test_pole_with_ghosts_beside_most_vehicles_stays_fused():
+    site = GhostSite(300, CAMERA_AND_RADAR, 2, "echo", 0.8)
+    assert all(health.weights.all() for health in watch_site(site, 70))

@@ -8,11 +8,12 @@ from polefuse.sector.frame_plan import FramePlan, decode_saved_plan, encode_fram
 from tests.support.fusion.turned_sensors import create_knocked_pole
 
 
-@pytest.mark.parametrize(("version", "field_count"), [(4, 11), (5, 12)])
+@pytest.mark.parametrize(("version", "field_count"), [(4, 11), (5, 12), (6, 12)])
 def test_plan_of_an_earlier_format_restores_its_knock(version, field_count):
     site = create_knocked_pole(2, 15, end_s=28)
-    records, _ = msgspec.msgpack.decode(site.get_fusion().calibration.pack_faults())
-    _, *fields = msgspec.msgpack.decode(encode_frame_plan(FramePlan((0,), 0, pole_faults=records)))
+    records, reviews, _ = msgspec.msgpack.decode(site.get_fusion().calibration.pack_faults())
+    faults = msgspec.msgpack.encode((records, reviews)) if version == 6 else records
+    _, *fields = msgspec.msgpack.decode(encode_frame_plan(FramePlan((0,), 0, pole_faults=faults)))
     plan = decode_saved_plan(msgspec.msgpack.encode([version, *fields[:field_count]]))
     successor = SectorFusion(site.settings.layout, site.bundle)
     successor.calibration.restore_faults(plan.pole_faults)

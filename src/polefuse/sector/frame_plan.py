@@ -9,7 +9,7 @@ from polefuse.constants import GRANT_WINDOW_FRAMES
 from polefuse.fusion.calibration.snapshot import join_faults
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 
-FORMAT_VERSION: Final = 6
+FORMAT_VERSION: Final = 7
 _CACHED_BOOT_TABLE_COUNT: Final = 256
 
 
@@ -66,10 +66,16 @@ class _Format5Plan(FramePlan, frozen=True, tag=5):
     """Its pole_faults are those of format 4."""
 
 
+class _Format6Plan(FramePlan, frozen=True, tag=6):
+    """Its pole_faults lack their optional last part."""
+
+
 encode_frame_plan: Final = msgspec.msgpack.Encoder().encode
 decode_grant_set: Final = msgspec.msgpack.Decoder(GrantSet).decode
 _DECODER: Final = msgspec.msgpack.Decoder(FramePlan)
-_SAVED_DECODER: Final = msgspec.msgpack.Decoder(FramePlan | _Format4Plan | _Format5Plan)
+_SAVED_DECODER: Final = msgspec.msgpack.Decoder(
+    FramePlan | _Format4Plan | _Format5Plan | _Format6Plan
+)
 
 
 def decode_frame_plan(content: bytes, revision: int) -> FramePlan | None:

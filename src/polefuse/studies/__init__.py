@@ -2,7 +2,7 @@
 
 A frame is observed if it is archived, is no abstain, and its unobserved area stays 8 m from the
 centre. For pedestrians, it must also spare the mapped crosswalks, or else the first 15 m of each
-leg. A provisional area counts only while a pole is impaired. Road users that are seen in other
+leg. A provisional area does not count, since all poles then work. Road users that are seen in other
 frames still count.
 
 A vehicle is counted when it passes closest to the centre, if that is within 20 m. Its directions on

@@ -50,18 +50,21 @@ def test_road_users_that_the_fused_poles_miss_are_unobserved(monkeypatch, seed):
 
 
 class ShelterSite(TwoSensorSite):
-    """From 55 s, a person waits on a pavement where only the radar of pole 0 detects her."""
+    """From 55 s, a person waits on a pavement where only sensor_name of pole 0 detects her."""
 
     person = RoadUser(PEDESTRIAN, 1, round(55 / STEP_S), [20 + 9j] * 1000)
+    sensor_name = "radar"
 
     def _detect_users(self, sensor, name, users, time_s):
-        if sensor is self.sensors[0] and name == "radar":
+        if sensor is self.sensors[0] and name == self.sensor_name:
             users = [*users, self.person]
         return super()._detect_users(sensor, name, users, time_s)
 
 
-def test_person_that_only_a_pole_with_a_turned_sensor_sees_is_unobserved():
+@pytest.mark.parametrize("sensor_name", CAMERA_AND_RADAR)
+def test_person_that_only_a_pole_with_a_turned_sensor_sees_is_unobserved(sensor_name):
     site = ShelterSite(2, CAMERA_AND_RADAR, 2)
+    site.sensor_name = sensor_name
     site.run_until(site.convert_time(25))
     site.turns_deg["camera"] = 25
     counts = count_road_users(site, [site.person], 57, 67, [0, 1])

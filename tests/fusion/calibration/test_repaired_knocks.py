@@ -6,6 +6,7 @@ from tests.support.fusion.proposals import assert_no_faults, watch_site
 from tests.support.fusion.turned_sensors import (
     create_knocked_pole,
     measure_heading_error_deg,
+    restart_all_replicas,
     turn_pole,
 )
 
@@ -16,13 +17,6 @@ def turn_pole_slowly(site, turn_deg, is_off):
         turn_pole(site, turn_deg / 100)
         site.run_frames(1)
     site.is_stalled = False
-
-
-def restart_all_replicas(site):
-    site.replicas.clear()
-    for node, disk in list(site.disks.items()):
-        site.start_replica(node, disk=disk)
-    site.run_frames(40)
 
 
 def assert_confirmed(site, start_s, end_s):

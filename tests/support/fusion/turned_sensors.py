@@ -80,3 +80,10 @@ def measure_heading_error_deg(site):
     """Return how far the applied heading of pole 0 is from its true one."""
     error_rad = site.get_fusion().compute_pole_poses()[1][0] - site.sensors[0].heading_rad
     return abs(math.degrees(cmath.phase(cmath.rect(1, error_rad))))
+
+
+def restart_all_replicas(site):
+    site.replicas.clear()
+    for node, disk in list(site.disks.items()):
+        site.start_replica(node, disk=disk)
+    site.run_frames(40)

@@ -13,6 +13,7 @@ from typing import Final
 from polefuse.fusion.calibration.agreement import get_pair
 from polefuse.fusion.calibration.field_of_view import publish_visibilities
 from polefuse.fusion.calibration.knock_review import KNOCK_SETTLING_FRAMES
+from polefuse.fusion.calibration.paths import resolve_provisional_points
 from polefuse.fusion.calibration.state import (
     HEADING,
     LATENCY,
@@ -24,6 +25,7 @@ from polefuse.fusion.calibration.state import (
     X,
     Y,
 )
+from polefuse.fusion.calibration.turned_paths import remove_alternative
 from polefuse.fusion.forgetting import forget_pole
 from polefuse.fusion.geometry import clip_magnitude, wrap_angle
 from polefuse.fusion.slots import Record, RecordArray, SlotTable
@@ -175,7 +177,7 @@ def _check_survey(group: Record, monitors: RecordArray) -> None:
                 partner_count += 1
                 concordant_count += distance_m <= MAX_CORRECTION_M
         monitor.is_discordant = partner_count > 0 and concordant_count == 0
-        if monitor.is_faulty or not concordant_count:
+        if monitor.is_faulty or monitor.is_unshared or not concordant_count:
             group.survey_status = _UNVERIFIED
 
 
@@ -198,6 +200,7 @@ def apply_group(
     for member, row in enumerate(group.pole_rows[: group.member_count]):
         pole, monitor = poles[row], state.monitors[row]
         previous_m, previous_rad = complex(pole.x_m, pole.y_m), float(pole.heading_rad)
+        had_knock, review = monitor.knock.any(), state.reviews[row]
         has_knock = _settle_knock(group, monitor, member, frame)
         shift_m = _compute_compromise(group, state.monitors, member)
         exceeds_limit = _write_pose(group, monitor, member, pole, shift_m)
@@ -208,14 +211,18 @@ def apply_group(
         if pole.weight > 0 and (is_excluded or jump_m > _JUMP_M):
             forget_pole(table, row)
         monitor.is_excluded, pole.weight = is_excluded, not is_excluded
-        is_faulty = is_excluded or has_knock or monitor.has_proposal or monitor.is_doubtful
+        is_disputed = is_excluded or monitor.has_proposal or monitor.is_doubtful
+        if (is_disputed or had_knock) and not has_knock:
+            resolve_provisional_points(review, False)
+            remove_alternative(review)
+            review.point_count *= not is_disputed
+        is_faulty = is_disputed or has_knock or review.has_turned_paths
         if is_faulty or monitor.is_faulty:
-            review = state.reviews[row]
             review.is_doubtful &= has_knock
             review.heard_frame *= has_knock
-            review.point_count *= has_knock
             review.repair_evidence *= has_knock
-            pole.is_doubtful = (monitor.is_doubtful or review.is_doubtful) and not is_excluded
+            is_doubtful = monitor.is_doubtful or review.is_doubtful or review.has_turned_paths
+            pole.is_doubtful = is_doubtful and not is_excluded
             state.sector[0].fault_revision += 1
         monitor.is_faulty = is_faulty
         group.needs_assessment |= is_faulty or monitor.is_ambiguous

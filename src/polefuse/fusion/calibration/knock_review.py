@@ -6,25 +6,21 @@ counts for the knocked or for the accepted pose, whichever puts it on such a pat
 or once the accepted pose leads, the pole is doubtful until its traffic has decided.
 """
 
-import cmath
 from typing import Final
 
 from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.calibration.agreement import get_pair
 from polefuse.fusion.calibration.least_squares import reset_estimate
-from polefuse.fusion.calibration.matching import (
-    get_position,
-    get_sighting,
-    measure_length,
-    measure_speed,
-)
-from polefuse.fusion.calibration.state import (
-    HEADING,
-    MAX_PATH_POINTS,
-    POSE_COUNT,
-    CalibrationState,
-    X,
-    Y,
+from polefuse.fusion.calibration.matching import get_position, get_sighting, measure_speed
+from polefuse.fusion.calibration.paths import NO_PATH, SAME_PATH, add_point, find_path
+from polefuse.fusion.calibration.state import MAX_PATH_POINTS, POSE_COUNT, CalibrationState
+from polefuse.fusion.calibration.turned_paths import (
+    compare_paths,
+    exchange_poses,
+    get_direction,
+    propose_alternative,
+    remove_alternative,
+    update_doubt,
 )
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
@@ -32,13 +28,8 @@ from polefuse.jit import internal_kernel, kernel
 KNOCK_SETTLING_FRAMES: Final = 50  # The other poles refine a knock, which is rough at first.
 _MAX_SILENT_FRAMES: Final = round(6 / FRAME_PERIOD_S)
 PARTNER_TIMEOUT_FRAMES: Final = round(60 / FRAME_PERIOD_S)
-_POINT_FRAME_MODULUS: Final = 2**16
 _MIN_SPEED_M_S: Final = 0.8
 _MIN_EXISTENCE: Final = 0.9
-# A point stands for a piece of a path with these half sizes.
-_PATH_LENGTH_M: Final = 5.0
-_PATH_WIDTH_M: Final = 1.0
-_PATH_COSINE: Final = 0.95
 # The gains of the two cumulative sums per independent sighting, of which a vehicle yields ten. They
 # are for one that is on a path under neither pose, the knocked one, the accepted one, and both.
 _REPAIR_GAINS: Final = (-0.2, -1.5, 0.5, 0.0)
@@ -49,37 +40,6 @@ _CONFIRMATION_EVIDENCE: Final = 5.0
 
 
 @internal_kernel
-def _is_on_path(review: Record, position_m: complex, direction: complex) -> bool:
-    for index in range(min(review.point_count, MAX_PATH_POINTS)):
-        rotation = 0.01 * complex(review.cosine_percent[index], -review.sine_percent[index])
-        offset_m = (position_m - 0.1 * complex(review.x_dm[index], review.y_dm[index])) * rotation
-        is_near = abs(offset_m.real) < _PATH_LENGTH_M and abs(offset_m.imag) < _PATH_WIDTH_M
-        if is_near and (direction * rotation).real > _PATH_COSINE:
-            return True
-    return False
-
-
-@internal_kernel
-def _add_point(review: Record, position_m: complex, direction: complex, frame: int) -> None:
-    index = review.point_count % MAX_PATH_POINTS
-    review.x_dm[index] = round(10 * position_m.real)
-    review.y_dm[index] = round(10 * position_m.imag)
-    review.cosine_percent[index] = round(100 * direction.real)
-    review.sine_percent[index] = round(100 * direction.imag)
-    review.point_frames[index] = frame % _POINT_FRAME_MODULUS
-    review.point_count += 1
-
-
-@internal_kernel
-def remove_points(review: Record, first_frame: int, last_frame: int) -> None:
-    """Remove the points from first_frame to last_frame, in which the pole had a wrong pose."""
-    for index in range(MAX_PATH_POINTS):
-        offset = (review.point_frames[index] - first_frame) % _POINT_FRAME_MODULUS
-        if offset <= last_frame - first_frame:
-            review.cosine_percent[index] = review.sine_percent[index] = 0
-
-
-@internal_kernel
 def _is_moving_user(state: CalibrationState, group: Record, row: int) -> bool:
     scene = state.scene[0]
     is_moving = scene.existence[row] > _MIN_EXISTENCE and measure_speed(scene, row) > _MIN_SPEED_M_S
@@ -87,28 +47,17 @@ def _is_moving_user(state: CalibrationState, group: Record, row: int) -> bool:
 
 
 @internal_kernel
-def _get_direction(scene: Record, row: int) -> complex:
-    velocity_m_s = complex(scene.vx_m_s[row], scene.vy_m_s[row])
-    return complex(velocity_m_s / measure_length(velocity_m_s))
-
-
-@internal_kernel
 def _add_sighting(review: Record, group: Record, member: int, scene: Record, row: int) -> None:
     """Count the sighting in row of scene, or record it as a point of a new path."""
-    errors, priors = group.estimate.errors[member], group.priors[member]
-    position_m, direction = get_position(scene, row) - group.centre_m, _get_direction(scene, row)
-    origin_m = group.origins_m[member] - group.centre_m
-    rotation = cmath.rect(1.0, priors[HEADING] - errors[HEADING])
-    accepted_m = (position_m - origin_m - complex(errors[X], errors[Y])) * rotation
-    accepted_m += origin_m + complex(priors[X], priors[Y])
-    case = int(_is_on_path(review, position_m, direction))
-    case += 2 * _is_on_path(review, accepted_m, direction * rotation)
+    knocked, accepted = compare_paths(review, group, member, scene, row)
+    case = (knocked != NO_PATH) + 2 * (accepted != NO_PATH)
     weight = scene.novelties[row]
     review.repair_evidence = max(review.repair_evidence + weight * _REPAIR_GAINS[case], 0.0)
     evidence = review.confirmation_evidence + weight * _CONFIRMATION_GAINS[case]
     review.confirmation_evidence = max(evidence, 0.0) * review.is_doubtful
     if not (case or review.is_doubtful) and review.point_count < MAX_PATH_POINTS:
-        _add_point(review, position_m, direction, scene.frame)
+        position_m = get_position(scene, row) - group.centre_m
+        add_point(review, position_m, get_direction(scene, row), scene.frame, True)
 
 
 @internal_kernel
@@ -123,13 +72,21 @@ def _has_partner(state: CalibrationState, group: Record, member: int) -> bool:
 
 @kernel
 def _record_paths(state: CalibrationState, group: Record, member: int) -> None:
-    """Add a healthy member's sightings that are on no path, in place of the oldest points."""
+    """Add the sightings that are on no path, in place of the oldest points, and test for a turn."""
     scene, review = state.scene[0], state.reviews[group.pole_rows[member]]
     for row in range(scene.starts[member], scene.starts[member + 1]):
-        if _is_moving_user(state, group, row):
-            position_m = get_position(scene, row) - group.centre_m
-            if not _is_on_path(review, position_m, _get_direction(scene, row)):
-                _add_point(review, position_m, _get_direction(scene, row), scene.frame)
+        if not _is_moving_user(state, group, row):
+            continue
+        position_m, direction = get_position(scene, row) - group.centre_m, get_direction(scene, row)
+        if review.alternative.any():
+            applied, other = compare_paths(review, group, member, scene, row)
+        else:
+            applied, other = find_path(review, position_m, direction, 0.0), NO_PATH
+        if applied == NO_PATH and not review.has_turned_paths:
+            add_point(review, position_m, direction, scene.frame, other == SAME_PATH)
+            if other != SAME_PATH:
+                propose_alternative(review, group, member)
+    update_doubt(review)
 
 
 @kernel
@@ -139,10 +96,12 @@ def _review_knock(state: CalibrationState, group: Record, member: int) -> None:
     monitor, review = state.monitors[row], state.reviews[row]
     if review.partner_frame == scene.frame or monitor.has_proposal:
         review.is_doubtful, review.repair_evidence = False, 0.0
+        review.wedge_evidence[:] = 0.0
     is_settled = not 0 <= scene.frame - monitor.knock_frame < KNOCK_SETTLING_FRAMES
     for index in range(scene.starts[member], scene.starts[member + 1] * is_settled):
         if _is_moving_user(state, group, index):
             _add_sighting(review, group, member, scene, index)
+    update_doubt(review)
     if review.confirmation_evidence > _CONFIRMATION_EVIDENCE:
         review.repair_evidence = review.confirmation_evidence = 0.0
         review.is_doubtful = False
@@ -150,7 +109,8 @@ def _review_knock(state: CalibrationState, group: Record, member: int) -> None:
     if review.repair_evidence > _REPAIR_EVIDENCE:
         for column in range(POSE_COUNT):
             group.estimate.errors[member, column] = group.priors[member, column]
-        monitor.knock[:], monitor.log_count, monitor.track_mask = 0.0, 0, 0
+        exchange_poses(review, monitor)
+        monitor.log_count = monitor.track_mask = 0
         for trial in state.trials[row]:
             trial.frame = 0
         reset_estimate(group)
@@ -169,7 +129,10 @@ def review_members(state: CalibrationState, group: Record) -> None:
             review.partner_frame = frame
         if monitor.is_faulty and monitor.knock.any():
             _review_knock(state, group, member)
-        elif not monitor.is_faulty and frame - review.partner_frame > PARTNER_TIMEOUT_FRAMES:
+        elif frame - review.partner_frame <= PARTNER_TIMEOUT_FRAMES:
+            if review.alternative.any():
+                remove_alternative(review)
+        elif not monitor.is_faulty or review.has_turned_paths:
             _record_paths(state, group, member)
 
 

@@ -18,9 +18,9 @@ from polefuse.fusion.calibration.knock_fit import (
     predict_gain,
     score_motion,
 )
-from polefuse.fusion.calibration.knock_review import remove_points
 from polefuse.fusion.calibration.landmarks import capture_landmarks, record_offset
 from polefuse.fusion.calibration.least_squares import reset_estimate
+from polefuse.fusion.calibration.paths import remove_points
 from polefuse.fusion.calibration.state import (
     HEADING,
     LATENCY,
@@ -30,6 +30,7 @@ from polefuse.fusion.calibration.state import (
     X,
     Y,
 )
+from polefuse.fusion.calibration.turned_paths import start_knock_test
 from polefuse.fusion.calibration.witnesses import WITNESS_GAIN, PoseErrors, measure_gain
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import Record, RecordArray
@@ -168,6 +169,7 @@ def _test_motion(state: CalibrationState, group: Record, member: int, trial: Rec
         review = state.reviews[group.pole_rows[member]]
         review.repair_evidence = 0.0
         remove_points(review, trial.frame, scene.frame)
+        start_knock_test(review)
     monitor.log_count = 0
     reset_estimate(group)
     return True

@@ -22,10 +22,12 @@ from polefuse.fusion.calibration.state import (
     RANGE_OFFSET,
     RANGE_SCALE,
     SURFACE_SHARE,
+    WEDGE_COUNT,
     X,
     Y,
 )
 from polefuse.fusion.geometry import project_covariance, rotate_covariance
+from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import load_vector, store_vector
@@ -52,6 +54,12 @@ def measure_square(value: complex) -> float:
 def measure_length(value: complex) -> float:
     """Return abs(value), without the slow protection of hypot against overflow."""
     return math.sqrt(measure_square(value))
+
+
+@internal_kernel
+def find_wedge(offset_m: complex) -> int:
+    """Return which of WEDGE_COUNT ranges of bearings from a pole contains offset_m."""
+    return int(find_bearing_bin(offset_m.real, offset_m.imag) * WEDGE_COUNT // BEARING_BIN_COUNT)
 
 
 @internal_kernel

@@ -44,6 +44,7 @@ from polefuse.fusion.calibration.state import (
     X,
     Y,
 )
+from polefuse.fusion.calibration.turned_sensors import estimate_turns_rad
 from polefuse.fusion.interface import Coverage, PoleHealth
 from polefuse.fusion.slots import RecordArray
 from polefuse.simd.reference import Reference, create_reference
@@ -183,17 +184,18 @@ class SectorCalibration:
         return self._pose_errors
 
     def list_proposals(self) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
-        """Return errors [pole, ERROR_COUNT], and whether they locate an excluded pole's tokens.
+        """Return errors [pole, 2, ERROR_COUNT], and whether they locate an excluded pole's tokens.
 
-        A rejected pole has its estimate. One with a turned sensor has the accepted values and its
-        knock, which hold for its other sensors.
+        A rejected pole has its estimate twice. One with a turned sensor has the accepted values and
+        its knock for its other sensors, and then those with that sensor's turn.
         """
         groups, monitors = self._state.groups, self._state.monitors
-        errors = groups["estimate"]["errors"][self._pole_index]
+        errors = groups["estimate"]["errors"][self._pole_index][:, None].repeat(2, axis=1)
         is_turned = monitors["has_turned_sensor"] & ~monitors["is_rejected"]
         if is_turned.any():
-            errors[is_turned] = groups["priors"][self._pole_index][is_turned]
-            errors[is_turned, :POSE_COUNT] += monitors["knock"][is_turned]
+            errors[is_turned] = groups["priors"][self._pole_index][is_turned, None]
+            errors[is_turned, :, :POSE_COUNT] += monitors["knock"][is_turned, None]
+            errors[is_turned, 1, HEADING] -= estimate_turns_rad(self._state.turn_sums[is_turned])
         return errors, np.asarray(monitors["is_rejected"] | is_turned)
 
     def list_survey_statuses(self) -> NDArray[np.uint8]:

@@ -19,6 +19,7 @@ from polefuse.fusion.calibration.knock_review import PARTNER_TIMEOUT_FRAMES
 from polefuse.fusion.calibration.priors import USUAL_SIGMAS
 from polefuse.fusion.calibration.proposals.views import restart_refinement
 from polefuse.fusion.calibration.state import (
+    ALTERNATIVE_FIELDS,
     CATEGORY_COUNT,
     COMMON,
     ERROR_COUNT,
@@ -46,6 +47,8 @@ _FINE_FIELDS: Final = [
     ("seen_ranges_m", "<f2", (CATEGORY_COUNT, BEARING_BIN_COUNT)),
     *((name, "<f2", ()) for name in ("log_variance", "variance_information")),
     ("standstill_evidence", "<f2", ()),
+    ("traffic_evidence", "<f2", 2),
+    *((name, "?", ()) for name in ("has_other_traffic", "is_unshared")),
 ]
 _FAULT_DTYPE: Final = np.dtype(
     [
@@ -65,21 +68,38 @@ _SNAPSHOT_DTYPE: Final = np.dtype(
         *_FINE_FIELDS,
     ]
 )
-_REVIEW_NAMES: Final = REVIEW_DTYPE.names or ()
+# The two parts of a review. Plans before format 7 have only the first.
+_ALTERNATIVE_DTYPE: Final = np.dtype([("key", "<u8"), *ALTERNATIVE_FIELDS])
 _REVIEW_DTYPE: Final = np.dtype(
-    [("key", "<u8"), *((name, REVIEW_DTYPE[name]) for name in _REVIEW_NAMES)]
+    [
+        ("key", "<u8"),
+        *(
+            (name, REVIEW_DTYPE[name])
+            for name in REVIEW_DTYPE.names or ()
+            if name not in (_ALTERNATIVE_DTYPE.names or ())
+        ),
+    ]
 )
+_REVIEW_DTYPES: Final = _REVIEW_DTYPE, _ALTERNATIVE_DTYPE
 # Only for the poles that have a turned sensor.
 _TURN_DTYPE: Final = np.dtype(
     [("key", "<u8"), ("turn_sums", "<f2", (WEDGE_COUNT, SENSOR_BIN_COUNT))]
 )
-_FAULT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes])
-_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes])
 
 
-def join_faults(records: bytes, reviews: bytes = b"") -> bytes:
+class _Faults(msgspec.Struct, frozen=True, array_like=True):
+    records: bytes = b""
+    reviews: bytes = b""
+    alternatives: bytes = b""
+
+
+_FAULT_DECODER: Final = msgspec.msgpack.Decoder(_Faults)
+_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes, bytes])
+
+
+def join_faults(records: bytes, *reviews: bytes) -> bytes:
     """Return the content of pack_faults. Plans before format 6 held only its records."""
-    return records and msgspec.msgpack.encode((records, reviews))
+    return records and msgspec.msgpack.encode(_Faults(records, *reviews))
 
 
 def hash_rows(rows: NDArray[np.generic], dtype: str) -> NDArray[np.unsignedinteger]:
@@ -142,8 +162,9 @@ class SnapshotCodec:
         rows = np.flatnonzero(self._state.monitors["is_faulty"])
         records = self._build_records(rows, _FAULT_DTYPE)
         records["is_doubtful"] |= self._state.reviews["is_doubtful"][rows]
-        rows = rows[records["knock"].any(axis=1) & self._find_lone_poles(rows)]
-        return join_faults(records.tobytes(), self._pack_reviews(rows))
+        is_reviewed = records["knock"].any(axis=1) & self._find_lone_poles(rows)
+        rows = rows[is_reviewed | self._state.reviews["has_turned_paths"][rows]]
+        return join_faults(records.tobytes(), *self._pack_reviews(rows))
 
     def pack_state(self) -> bytes:
         """Return the estimates and faults of all poles."""
@@ -155,21 +176,22 @@ class SnapshotCodec:
             records[name] = state.monitors[name]
         has_paths = self._find_lone_poles(slice(None)) & (state.reviews["point_count"] > 0)
         reviews = self._pack_reviews(np.flatnonzero(has_paths | records["knock"].any(axis=1)))
-        return msgspec.msgpack.encode((records.tobytes(), self._pack_turns(), reviews))
+        return msgspec.msgpack.encode((records.tobytes(), self._pack_turns(), *reviews))
 
     def restore_faults(self, content: bytes) -> list[int]:
         """Replace all faults by those of pack_faults. Return the rows of the changed groups."""
         try:
-            content, reviews = _FAULT_DECODER.decode(content) if content else (b"", b"")
+            faults = _FAULT_DECODER.decode(content) if content else _Faults()
         except msgspec.DecodeError:
             return []
-        if (decoded := match_records(content, _FAULT_DTYPE, self._keys)) is None:
+        if (decoded := match_records(faults.records, _FAULT_DTYPE, self._keys)) is None:
             return []
         (rows, records), monitors = decoded, self._state.monitors
         cleared_rows = np.setdiff1d(np.flatnonzero(monitors["is_faulty"]), rows)
         self._clear_faults(cleared_rows)
         self._restore_records(rows, records)
-        self._restore_reviews(reviews)
+        self._state.reviews["has_turned_paths"][rows] = False
+        self._restore_reviews(faults.reviews, faults.alternatives)
         # A doubt about a pole without partners concerns its knock, as does one that a snapshot had.
         is_reviewed = (records["verified_mask"] == 0) | self._state.reviews["is_doubtful"][rows]
         is_reviewed &= ~records["has_proposal"]
@@ -186,7 +208,7 @@ class SnapshotCodec:
     def restore_state(self, snapshot: bytes) -> list[int]:
         """Adopt the records of pack_state that apply. Return the rows of the changed groups."""
         try:
-            content, turns, reviews = _SNAPSHOT_DECODER.decode(snapshot)
+            content, turns, *reviews = _SNAPSHOT_DECODER.decode(snapshot)
         except msgspec.DecodeError:
             return []
         decoded = match_records(content, _SNAPSHOT_DTYPE, self._keys)
@@ -201,7 +223,7 @@ class SnapshotCodec:
             state.monitors[name][rows] = records[name]
         self._restore_records(rows, records)
         self._restore_turns(rows, turns)
-        self._restore_reviews(reviews)
+        self._restore_reviews(*reviews)
         group_rows = self._restart_groups(rows)
         is_sound = np.zeros(len(self._keys), np.bool_)
         is_sound[rows] = (records["group_key"] == self._group_keys[rows]) & (
@@ -220,18 +242,22 @@ class SnapshotCodec:
         frames = np.maximum(self._state.scene["frame"], reviews["heard_frame"][rows])
         return np.asarray(frames - reviews["partner_frame"][rows] > PARTNER_TIMEOUT_FRAMES)
 
-    def _pack_reviews(self, rows: NDArray[np.int64]) -> bytes:
-        records, reviews = np.zeros(len(rows), _REVIEW_DTYPE), self._state.reviews[rows]
-        records["key"] = self._keys[rows]
-        for name in _REVIEW_NAMES if len(rows) else ():
-            records[name] = reviews[name]
-        return records.tobytes()
+    def _pack_reviews(self, rows: NDArray[np.int64]) -> list[bytes]:
+        parts, reviews = [], self._state.reviews[rows]
+        for dtype in _REVIEW_DTYPES:
+            records = np.zeros(len(rows), dtype)
+            records["key"] = self._keys[rows]
+            for name in (dtype.names or ())[1:] if len(rows) else ():
+                records[name] = reviews[name]
+            parts.append(records.tobytes())
+        return parts
 
-    def _restore_reviews(self, content: bytes) -> None:
-        if content and (decoded := match_records(content, _REVIEW_DTYPE, self._keys)):
-            (rows, records), reviews = decoded, self._state.reviews
-            for name in _REVIEW_NAMES:
-                reviews[name][rows] = records[name]
+    def _restore_reviews(self, *parts: bytes) -> None:
+        for content, dtype in zip(parts, _REVIEW_DTYPES, strict=True):
+            if content and (decoded := match_records(content, dtype, self._keys)):
+                rows, records = decoded
+                for name in (dtype.names or ())[1:]:
+                    self._state.reviews[name][rows] = records[name]
 
     def _pack_turns(self) -> bytes:
         rows = np.flatnonzero(self._state.monitors["has_turned_sensor"])
@@ -283,8 +309,12 @@ class SnapshotCodec:
         groups, monitors = self._state.groups, self._state.monitors
         for name in (*FAULT_FLAGS, "miss_evidence", "standstill_evidence"):
             monitors[name][rows] = 0
+        for name in ("traffic_evidence", "has_other_traffic", "is_unshared"):
+            monitors[name][rows] = 0
         monitors["knock"][rows] *= keeps_knock
         self._clear_turns(rows)
+        for name in ("has_turned_paths", "wedge_evidence"):
+            self._state.reviews[name][rows] = 0
         errors = groups["priors"][self._group_rows[rows], self._members[rows]]
         errors[:, :POSE_COUNT] += monitors["knock"][rows]
         groups["estimate"]["errors"][self._group_rows[rows], self._members[rows]] = errors

@@ -125,6 +125,13 @@ POINT_DTYPE: Final = np.dtype(
     align=True,
 )
 
+# The test of whether only some sensors of a pole have its applied pose. See turned_paths.py.
+ALTERNATIVE_FIELDS: Final = [
+    ("alternative", "<f4", POSE_COUNT),  # relative to the accepted pose, like a knock
+    ("wedge_evidence", "<f4", (2, WEDGE_COUNT)),
+    ("has_turned_paths", "?", ()),
+    ("is_provisional", "u1", MAX_PATH_POINTS),  # see paths.py
+]
 # The test of whether a pole's knock still applies. See knock_review.py.
 REVIEW_DTYPE: Final = np.dtype(
     [
@@ -138,6 +145,7 @@ REVIEW_DTYPE: Final = np.dtype(
         *((name, np.int16, MAX_PATH_POINTS) for name in ("x_dm", "y_dm")),
         *((name, np.int8, MAX_PATH_POINTS) for name in ("cosine_percent", "sine_percent")),
         ("point_frames", np.uint16, MAX_PATH_POINTS),  # modulo 2**16
+        *ALTERNATIVE_FIELDS,
     ],
     align=True,
 )
@@ -181,6 +189,9 @@ MONITOR_DTYPE: Final = np.dtype(
         *((name, np.bool_) for name in (*FAULT_FLAGS, "is_excluded", "is_faulty")),
         ("is_discordant", np.bool_),  # see applied_poses._check_survey
         ("has_turned_sensor", np.bool_),  # or a late one; see turned_sensors.py
+        # See other_traffic.py. The other poles lack the road users of one that is_unshared.
+        *((name, np.bool_) for name in ("has_other_traffic", "is_unshared")),
+        ("traffic_evidence", np.float32, 2),
         ("turn_peaks", np.float32, WEDGE_COUNT),  # upper bounds of its turn_sums
         ("turn_evidence", np.float32),
         ("log_count", np.int64),  # of the points that were ever logged

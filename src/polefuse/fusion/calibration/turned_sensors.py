@@ -21,6 +21,7 @@ from numpy.typing import NDArray
 
 from polefuse.fusion.calibration.agreement import get_pair
 from polefuse.fusion.calibration.matching import (
+    find_wedge,
     get_category,
     get_origin,
     get_position,
@@ -36,7 +37,6 @@ from polefuse.fusion.calibration.state import (
     CalibrationState,
 )
 from polefuse.fusion.calibration.voters import MIN_VOTER_EVIDENCE, record_match, record_vote
-from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
 
@@ -57,6 +57,7 @@ _MISS_COST: Final = 0.05
 _MAX_WEDGE_EVIDENCE: Final = 10.0
 # A repair shows in all wedges, but some have little traffic. They lose this share of what one does.
 _SHARED_LOSS: Final = 0.25
+_PEAK_SHARE: Final = 0.9  # of the largest total, which adjacent bins reach too
 _SUSPECT_EVIDENCE: Final = 2.5
 _TURNED_EVIDENCE: Final = 8.0
 _RECOVERED_EVIDENCE: Final = 2.0
@@ -125,7 +126,7 @@ def _add_witness(
     scene, monitor = state.scene[0], state.monitors[group.pole_rows[member]]
     origin_m = get_origin(group, group.estimate.errors, member)
     offset_m = get_position(scene, witness) - origin_m
-    wedge = find_bearing_bin(offset_m.real, offset_m.imag) * WEDGE_COUNT // BEARING_BIN_COUNT
+    wedge = find_wedge(offset_m)
     votes, has_vote = scene.turn_votes, False
     for row in range(scene.starts[member], scene.starts[member + 1]):
         if not scene.witness_masks[row] and get_category(scene, row) == get_category(
@@ -173,6 +174,13 @@ def _measure_evidence(monitor: Record, sums: NDArray[np.float32]) -> float:
             total += sums[wedge, index]
         evidence = max(evidence, total)
     return evidence
+
+
+def estimate_turns_rad(sums: NDArray[np.float32]) -> NDArray[np.float64]:
+    """Return the turn with the most evidence in sums [pole, wedge, bin], or 0 for a lag."""
+    totals = sums.sum(axis=1)
+    is_best = totals[:, :TURN_BIN_COUNT] >= _PEAK_SHARE * totals.max(axis=1, keepdims=True)
+    return np.asarray(np.angle(is_best @ np.exp(1j * _BIN_RAD * np.arange(TURN_BIN_COUNT))))
 
 
 @kernel

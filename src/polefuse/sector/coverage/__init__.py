@@ -57,8 +57,9 @@ State:
 The other cells become the rectangles, which are refreshed every 3 s, or every second while a pole
 is impaired.
 
-While a pole is excluded for its proposal, its tokens are placed at the proposed pose. Where the
-result lacks such a road user, the cells around it are unobserved for 2 s (`excluded_sightings.py`).
+While a pole is excluded for its proposal, its tokens are placed at the proposed pose, and those of
+a pole with a turned sensor both with and without that turn. Where the result lacks such a road
+user, the cells around it are unobserved for 2 s (`excluded_sightings.py`).
 
 An entry that names an impaired pole is never displaced. What only that pole would see goes
 unrecorded, so the others would otherwise soon appear to miss nothing.
