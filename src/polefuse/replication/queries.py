@@ -24,7 +24,7 @@ class ReplicaQueries(ReplicaRoles):
         if len(receivers) < 2:
             return NEVER_NS
         standby_node = next(node for node in receivers if node != owner_node)
-        offset_ns = self._timing.compute_latest_close_offset_ns(owner_node, standby_node)
+        offset_ns = self._timing.compute_latest_close_offset_ns(owner_node, standby_node, receivers)
         return offset_ns - min(self._timing.takeover_excess_ns, max_excess_ns)
 
     @property
@@ -38,7 +38,7 @@ class ReplicaQueries(ReplicaRoles):
         return self._commit_meter.latest_close_offset_ns
 
     def get_round_trip_ns(self, node: int) -> int:
-        """Return the measured round trip to node; 0 unless it is a reachable peer."""
+        """Return the measured round trip to node; 0 if it cannot take part in a takeover."""
         return self._timing.round_trips_ns.get(node, 0)
 
     def get_epoch(self, frame: int) -> Epoch | None:

@@ -385,6 +385,7 @@ class Replica(ReplicaQueries):
             self._tick_ns = self._timeline.now.monotonic_ns  # A restarted peer waits for its fence.
         self._membership.record_heartbeat(node, message)
         self._heartbeats.receive_heartbeat(node, message)
+        self._timing.observe_heartbeat(node)
         self._ownership.update_slow_node()
         self.clock_offset_ns = self._timeline.clock.offset_ns
         self._takeovers.reset_deadline()

@@ -120,6 +120,7 @@ class ReplicaRoles:
             stream,
             epoch_log,
             proposer,
+            writer,
             timing,
             breaker,
             worker_load,

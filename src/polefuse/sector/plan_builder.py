@@ -8,8 +8,9 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import EVIDENCE_WINDOW_FRAMES, GRANT_WINDOW_FRAMES
+from polefuse.constants import EVIDENCE_WINDOW_FRAMES, GRANT_WINDOW_FRAMES, REPLICA_COUNT
 from polefuse.planner.centres import remove_centres
+from polefuse.planner.close_rule import LATEST_BATCH_NS, POLL_INTERVAL_NS
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.ranges import remove_long_ranges
@@ -166,6 +167,12 @@ class PlanBuilder:
             receivers = self.receivers.choose_receivers(
                 settings, owner_node, draft.granted_fraction
             )
+        if len(receivers) == REPLICA_COUNT and settings.routing == "pair":
+            # A distant third receiver would close every frame earlier, which loses more uploads.
+            pair = self.receivers.choose_receivers(settings, owner_node, granted_fraction=1)
+            pair_close_ns = min(compute_latest_close_ns(pair), LATEST_BATCH_NS)
+            if compute_latest_close_ns(receivers) < pair_close_ns - POLL_INTERVAL_NS:
+                receivers = pair
         first_ns = last_ns = SHED_CLOSE_OFFSET_NS
         frame_grants = NO_GRANTS
         hello_bytes = [budget.get_hello_bytes(frame) for budget in settings.budgets]

@@ -48,7 +48,7 @@ class FrameTiming:
     Names that end in _offset_ns count from the frame's capture.
 
     Attributes:
-        round_trips_ns: By reachable member, and at most MAX_ROUND_TRIP_NS.
+        round_trips_ns: By member that can take part in a takeover; at most MAX_ROUND_TRIP_NS.
         work_ns: The part of a usual frame's duration that the network does not explain.
     """
 
@@ -120,18 +120,30 @@ class FrameTiming:
         Among distant members, the transit time of the second proof depends on who else votes.
         """
         if not self.are_members_near:
-            relay_ns = max(self._get_round_trip_ns(owner_node, node) for node in receivers) // 2
+            relay_ns = self._compute_relay_ns(owner_node, receivers)
             trip_count = 1 + (owner_node == self._membership.node)
             vote_ns = trip_count * self._get_round_trip_ns(owner_node, voter) // 2
             self._add_work(min(duration_ns, DEADLINE_NS) - relay_ns - vote_ns)
 
+    def observe_heartbeat(self, node: int) -> None:
+        """Among distant members, adopt a returning one's round trip before a plan relies on it."""
+        peer = self._membership.peers[node]
+        is_distant = not self.are_members_near or peer.round_trip_ns > DISTANT_ROUND_TRIP_NS
+        if is_distant and peer.is_fresh and node not in self.round_trips_ns:
+            self.update_round_trips()
+
     def update_round_trips(self) -> None:
         """Adopt the round trips that the heartbeats have measured."""
         membership = self._membership
+        members, nodes = membership.epochs.get_members(MAX_FRAME), membership.list_reachable_peers()
+        if not self.are_members_near and any(
+            membership.peers[node].summary.health.are_peers_ready for node in nodes
+        ):
+            nodes = [*membership.peers]  # A member behind a cut link still takes part in takeovers.
         peers = {
             node: membership.peers[node]
-            for node in membership.list_reachable_peers()
-            if membership.peers[node].is_fresh and node in membership.epochs.get_members(MAX_FRAME)
+            for node in nodes
+            if membership.peers[node].is_fresh and node in members
         }
         self.round_trips_ns = {
             node: min(peer.round_trip_ns, MAX_ROUND_TRIP_NS) for node, peer in peers.items()
@@ -149,7 +161,9 @@ class FrameTiming:
         # A relay, the owner's Accept and a Promise form a circuit, and phase 2 follows.
         self._transit_ns = self._circuit_ns + max(links_ns, default=0) // 2
 
-    def compute_latest_close_offset_ns(self, owner_node: int, standby_node: int) -> int:
+    def compute_latest_close_offset_ns(
+        self, owner_node: int, standby_node: int, receivers: tuple[int, ...]
+    ) -> int:
         """Return the last close from which a takeover reaches the subscribers on time."""
         third_ns = self._peer_round_trip_ns  # between the standby and the third member
         if self._membership.node == standby_node:
@@ -160,7 +174,10 @@ class FrameTiming:
         # Without a third member, only the relay and the owner's own commit must fit.
         trip_ns = self._get_round_trip_ns(owner_node, standby_node) // 2
         commit_ns = (1 + self._count_proof_trips(owner_node)) * trip_ns
-        transit_ns = max(self._transit_ns + vote_ns, commit_ns)
+        # The owner's Accept also waits for the relay of a receiver that is further away.
+        excess_ns = max(self._compute_relay_ns(owner_node, receivers) - trip_ns, 0)
+        takeover_ns = max(self._transit_ns, self._circuit_ns + excess_ns + third_ns // 2)
+        transit_ns = max(takeover_ns + vote_ns, commit_ns)
         return _LATEST_DECISION_NS - transit_ns - 3 * self._budgeted_work_ns
 
     @property
@@ -169,7 +186,7 @@ class FrameTiming:
         return max(round(_TAKEOVER_WORK_FACTOR * self.work_ns) - 3 * self._budgeted_work_ns, 0)
 
     def compute_takeover_offset_ns(
-        self, close_offset_ns: int, owner_node: int, timeout_ns: int
+        self, close_offset_ns: int, owner_node: int, receivers: tuple[int, ...], timeout_ns: int
     ) -> int:
         """Return the start of a takeover: timeout_ns after the close, or when the deadline demands.
 
@@ -182,11 +199,15 @@ class FrameTiming:
         # and a first fusion, which seeds the slots, each add about the work of a usual frame.
         hop_count = 3 + self._count_vote_trips(owner_node, self._membership.node)
         latest_ns = _LATEST_DECISION_NS - hop_count * third_ns // 2 - 3 * work_ns
-        accept_ns = self._circuit_ns - third_ns + 3 * work_ns // 2
-        if self._has_slow_disks:  # The write of the promise is margin enough.
+        excess_ns = max(self._compute_relay_ns(owner_node, receivers) - owner_ns // 2, 0)
+        accept_ns = self._circuit_ns + excess_ns - third_ns + 3 * work_ns // 2
+        node = self._membership.node
+        last_close_ns = self.compute_latest_close_offset_ns(owner_node, node, receivers)
+        # No plan closes as early as a distant last member needs, so it has no time for a margin.
+        is_close_late = node in receivers and close_offset_ns > last_close_ns + work_ns
+        if self._has_slow_disks or is_close_late:  # The write of the promise is margin enough.
             accept_ns -= work_ns // 2
         # The owner postpones a close once the relay has arrived, which takes another trip to tell.
-        last_close_ns = self.compute_latest_close_offset_ns(owner_node, self._membership.node)
         notice_ns = min(close_offset_ns + owner_ns + _MIN_WORK_NS, last_close_ns + accept_ns)
         earliest_ns = max(close_offset_ns + accept_ns, notice_ns) + self.queue_ns
         if self.are_members_near and self.can_replace_slow_owner:
@@ -271,6 +292,11 @@ class FrameTiming:
             for node in members[:-1]
             if node != owner_node
         )
+
+    def _compute_relay_ns(self, owner_node: int, receivers: tuple[int, ...]) -> int:
+        """Return the time from a close until owner_node has the uploads of all receivers."""
+        round_trips_ns = [self._get_round_trip_ns(owner_node, node) for node in receivers]
+        return max(round_trips_ns, default=0) // 2
 
     def _get_round_trip_ns(self, node: int, other_node: int) -> int:
         if node == other_node:

@@ -101,6 +101,11 @@ over 24 ms apart, the member of lowest priority is therefore not the standby. Th
 publish is then one of the two that subscribers follow. While the other peer is still recovering
 from a restart, frames close earlier instead.
 
+If the third member promises before the owner's value arrives, and the standby then cannot vote, the
+owner needs both phases, and the frame is late. So a takeover leaves the owner the time for its
+slowest relay, and a standby starts none while its own disk is stalled, or while only its link to
+the owner is cut. An owner that is preempted by a standby that it cannot hear lets that one finish.
+
 Witnesses
 ---------
 

@@ -20,6 +20,7 @@ from polefuse.replication.consensus.backlog import BacklogFiller
 from polefuse.replication.consensus.decision_stream import DecisionStream
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.consensus.proposer import Proposer
+from polefuse.replication.consensus.vote_writer import VoteWriter
 from polefuse.replication.interface import ProposalRequest
 from polefuse.replication.limits import (
     EARLIEST_VOTE_NS,
@@ -40,6 +41,8 @@ from polefuse.storage.values import NO_BALLOT, NO_FRAME, OWNER_BALLOT_NUMBER, Ba
 # Members learn of a bootstrap up to two heartbeats apart. The primary must choose the first frame,
 # since a standby's round would start too late.
 _STANDBY_JOIN_DELAY_NS: Final = 3 * STARTUP_HEARTBEAT_INTERVAL_NS
+# An owner that has just failed has sent a message within this many frames before each of its own.
+_OWNER_SILENCE_FRAMES: Final = PLAN_LEAD_FRAMES + 2
 _NO_OWNER: Final = Owner(-1, 0)
 
 
@@ -72,6 +75,7 @@ class TakeoverScheduler:
         stream: DecisionStream,
         epoch_log: EpochLog,
         proposer: Proposer,
+        writer: VoteWriter,
         timing: FrameTiming,
         breaker: CircuitBreaker,
         load: WorkerLoad,
@@ -85,6 +89,7 @@ class TakeoverScheduler:
         self._stream = stream
         self._epoch_log = epoch_log
         self._proposer = proposer
+        self._writer = writer
         self._timing = timing
         self._breaker = breaker
         self._load = load
@@ -118,8 +123,10 @@ class TakeoverScheduler:
         """Retry frame once this replica's preempted round has ended, and the other one can have."""
         if state := self._frames.get(frame):
             state.due_offset_ns = 0
-            hold_ns = self._timeline.now.monotonic_ns + self._load.queued_round_ns
-            state.hold_ns = max(state.hold_ns, hold_ns)
+            delay_ns = self._load.queued_round_ns
+            if self._is_cut_from_standby(frame, state):  # A retry would preempt its takeover.
+                delay_ns = self._timing.round_timeout_ns
+            state.hold_ns = max(state.hold_ns, self._timeline.now.monotonic_ns + delay_ns)
 
     def observe_promise(self, promise: Promise) -> None:
         """Do step 2 of a takeover if promise answers its step 1."""
@@ -250,6 +257,8 @@ class TakeoverScheduler:
             return min(now_ns + PEER_CHECK_INTERVAL_NS, last_turn_ns)
         if now_ns < last_turn_ns and self._is_congested(frame, state):
             return min(now_ns + FRAME_PERIOD_NS, last_turn_ns)
+        if now_ns < last_turn_ns and self._would_only_preempt(state):
+            return min(now_ns + PEER_CHECK_INTERVAL_NS, last_turn_ns)
         if not self._is_round_useful(frame, capture_ns):
             return NEVER_NS
         if self._is_backlog(frame, state):
@@ -302,7 +311,9 @@ class TakeoverScheduler:
         # A result without uploads is the last resort.
         has_uploads = membership.node in state.receivers or not state.receivers
         timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
-        offset_ns = timing.compute_takeover_offset_ns(close_ns, owner_node, timeout_ns)
+        offset_ns = timing.compute_takeover_offset_ns(
+            close_ns, owner_node, state.receivers, timeout_ns
+        )
         if not self._load.has_failover_queues:
             return offset_ns
         # Queues lengthen the measured durations, but the other sectors reveal a failure sooner.
@@ -319,6 +330,35 @@ class TakeoverScheduler:
             return False
         now_ns, age_ns = timeline.now.monotonic_ns, timeline.get_age_ns(frame)
         return self._load.should_wait_for_owner(node, now_ns, age_ns)
+
+    def _would_only_preempt(self, state: _OpenFrame) -> bool:
+        """Return whether a distant owner needs the third member, since this replica cannot vote."""
+        is_foreign = state.receivers and state.owner.node != self._membership.node
+        return bool(is_foreign) and not self._timing.are_members_near and self._writer.is_overdue
+
+    def _is_cut_from_standby(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether this distant owner has not heard the standby since its relay was due."""
+        membership = self._membership
+        if self._timing.are_members_near or state.owner != membership.identity:
+            return False
+        node = next((node for node in state.receivers if node != membership.node), None)
+        if node is None:
+            return False
+        close_ns = self._timeline.get_capture_ns(frame) + state.close_offset_ns
+        # Less than the one-way delay, which can vary.
+        delay_ns = self._timing.round_trips_ns.get(node, 0) // 3
+        return not membership.has_sent_since(node, close_ns + delay_ns)
+
+    def _is_cut_from_owner(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether a distant owner named itself long after its last message arrived here."""
+        membership, node = self._membership, state.owner.node
+        if self._timing.are_members_near or node == membership.node:
+            return False
+        span = self._learner.find_cached_span(frame - PLAN_LEAD_FRAMES)
+        if span is None or span.value.author != state.owner:
+            return False
+        oldest_ns = self._timeline.get_capture_ns(frame - _OWNER_SILENCE_FRAMES)
+        return not membership.has_sent_since(node, oldest_ns)
 
     def _has_active_proposer(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether a round would preempt a replica that is only waiting for CPU time.
@@ -393,6 +433,8 @@ class TakeoverScheduler:
     def _is_standby(self, frame: int, state: _OpenFrame) -> bool:
         """The standby is the first receiver, or else reachable member, that is not the owner."""
         membership = self._membership
+        if self._is_cut_from_owner(frame, state):  # Its failure would be a second fault.
+            return False
         for node in state.receivers:
             if node != state.owner.node:
                 return node == membership.node

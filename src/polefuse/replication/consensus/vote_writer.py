@@ -50,6 +50,13 @@ class VoteWriter:
         now_ns = self._timeline.now.monotonic_ns
         return bool(self._pending) and now_ns - self._pending[0].submitted_ns > DISK_STALL_NS
 
+    @property
+    def is_overdue(self) -> bool:
+        """Whether writes fail, or a reply has waited for one for half a frame period."""
+        oldest_ns = self._timeline.now.monotonic_ns - FRAME_PERIOD_NS // 2
+        is_late = any(item.replies and item.submitted_ns < oldest_ns for item in self._pending)
+        return is_late or not self.can_vote
+
     def write_vote(
         self,
         records: list[LogRecord],
