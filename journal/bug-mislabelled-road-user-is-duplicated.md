@@ -37,13 +37,14 @@ The vehicle that leaves the last view is [fixed](bug-departed-road-user-stays-pu
 **A third attempt** traced the duplicates on 280 seeds, and found two causes.
 
 - A new slot with two to five tokens extrapolates their noise, but was compared as if it were their mean. Its filter's variance now counts, at first by half.
+  That applies only between a pedestrian and a cyclist. For all classes, it added one false object per 100 amid clutter; I did not trace why.
 - In 2 of 200 new seeds, a split in the first second lasted for the whole run, even with the slots 0.2 m apart. A split has the most evidence for two bodies, and without a common sensor nothing lowered it.
   For a pedestrian and a cyclist, overlapping positions now do, and distinct ones restore it.
 
 | | Before | First change | Both |
 |---|--:|--:|--:|
 | Duplicates on seeds 4811 to 4890, of 8,000 results | 6 | 0 | |
-| On seeds 5000 to 5199, of 20,000 | 204 | 198 | 41 |
+| On seeds 5000 to 5199, of 20,000 | 204 | 198 | 43 |
 | A real pair merged, percent: 0.8 m apart with 0.3 m of noise | 25 | | 13 |
 | 1 m and 0.5 m | 45 | | 36 |
 

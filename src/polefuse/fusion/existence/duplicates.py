@@ -71,14 +71,17 @@ def _get_body(state: ModelState, slot: Record, index: int) -> Body:
     view = state.views[index, belief.owner_index]
     variance_m2 = view.scatter_m2 / min(max(belief.token_count, 1), _MAX_AVERAGED_COUNT)
     variance_m2 += get_bias_variance(state.sensors[view.sensor_row], state.parameters[0])
-    share = state.parameters[0].filter_variance_share
-    if belief.seed_class_index == NO_CLASS:
-        youth = max(1 - belief.token_count / _MAX_AVERAGED_COUNT, 0.0)
-        share += state.parameters[0].young_variance_share * youth
-    variance_m2 += share * _sum_variances(slot, X)
+    variance_m2 += state.parameters[0].filter_variance_share * _sum_variances(slot, X)
     return Body(
         get_position(slot), variance_m2, estimate.class_index, estimate.length_m, estimate.width_m
     )
+
+
+@internal_kernel
+def _are_pedestrian_and_cyclist(slot: Record, other: Record) -> bool:
+    """Return whether the slots have those classes, which a few decimetres tell from one body."""
+    classes = slot.estimate.class_index, other.estimate.class_index
+    return bool(min(classes) == CYCLIST and max(classes) == PEDESTRIAN)
 
 
 @internal_kernel
@@ -89,7 +92,21 @@ def _compare_slots(workspace: Workspace, state: ModelState, index: int, other_in
     difference_m_s = complex(slot.state[VX] - other.state[VX], slot.state[VY] - other.state[VY])
     variance_m2_s2 = 1 + 2 * (_sum_variances(slot, VX) + _sum_variances(other, VX))
     belief = state.beliefs[index]
-    log_odds = compare_bodies(first, second, other, 0.0, state.parameters[0])
+    parameters = state.parameters[0]
+    log_odds = compare_bodies(first, second, other, 0.0, parameters)
+    is_young = belief.token_count < _MAX_AVERAGED_COUNT and belief.seed_class_index == NO_CLASS
+    # A new slot's larger variance excuses a gap, but must not weaken the evidence of an overlap.
+    if (
+        is_young
+        and _are_pedestrian_and_cyclist(slot, other)
+        and log_odds < parameters.one_body_log_odds
+    ):
+        share = parameters.young_variance_share * (1 - belief.token_count / _MAX_AVERAGED_COUNT)
+        variance_m2 = first.variance_m2 + share * _sum_variances(slot, X)
+        first = Body(
+            first.position_m, variance_m2, first.class_index, first.length_m, first.width_m
+        )
+        log_odds = compare_bodies(first, second, other, 0.0, parameters)
     age = count_frames(belief.birth_frame, belief.hit_frame) + 1
     weight = min(age / _SETTLED_FRAMES, 1.0)
     return float(log_odds - weight * measure_square(difference_m_s) / variance_m2_s2)
@@ -204,8 +221,7 @@ def _review_split(slot: Record, other: Record, belief: Record, body_log_odds: fl
 
     Noise can split one mislabelled road user, and no image would ever contradict that.
     """
-    classes = slot.estimate.class_index, other.estimate.class_index
-    if min(classes) != CYCLIST or max(classes) != PEDESTRIAN:
+    if not _are_pedestrian_and_cyclist(slot, other):
         return 0.0
     if body_log_odds > _OVERLAP_LOG_ODDS:
         return -_OVERLAP_EVIDENCE
