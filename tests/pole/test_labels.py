@@ -8,7 +8,7 @@ from polefuse.constants import CLASS_NAMES
 from polefuse.pole import DetectionEncoder
 from polefuse.pole.detection_lines import convert_boxes
 from polefuse.pole.labels import Role, get_label, select_road_users
-from polefuse.pole.vehicle_history import VehicleHistory
+from polefuse.pole.person_history import PersonHistory
 from polefuse.simulation.replay.files import load_recording
 from tests.support.simulation.recordings import write_rows
 
@@ -19,7 +19,7 @@ def build_box(name, offset_m=0j, score=0.9, **fields):
 
 def list_classes(*items, capture_ns=0, history=None):
     boxes, names = convert_boxes(items)
-    labels, history = list(map(get_label, names)), history or VehicleHistory()
+    labels, history = list(map(get_label, names)), history or PersonHistory()
     users, _ = select_road_users(boxes, labels, capture_ns, history)
     return [CLASS_NAMES[index] for index in users["class_index"]]
 
@@ -89,13 +89,13 @@ def test_person_beside_a_vehicle_or_on_a_doubtful_one_is_a_pedestrian(boxes):
     assert list_classes(*boxes).count("pedestrian") == 1
 
 
-def count_pedestrians(list_boxes, rate_hz, duration_s=8):
+def count_pedestrians(list_boxes, rate_hz, duration_s=8, noise_m=0.1):
     """Return the time of each image, and its number of pedestrians."""
-    history, generator = VehicleHistory(), np.random.default_rng(0)
+    history, generator = PersonHistory(), np.random.default_rng(0)
     times_s, counts = np.arange(0, duration_s, 1 / rate_hz), []
     for time_s in times_s:
         boxes = [
-            box | {key: box[key] + generator.normal(0, 0.1) for key in ("x_m", "y_m")}
+            box | {key: box[key] + generator.normal(0, noise_m) for key in ("x_m", "y_m")}
             for box in list_boxes(time_s)
         ]
         classes = list_classes(*boxes, capture_ns=round(time_s * 1e9), history=history)
@@ -130,7 +130,30 @@ def test_person_at_the_end_of_a_stopped_vehicle_is_its_driver_only_if_it_has_car
         return [build_box(name, position_m + 0j, heading_rad=0), person]
 
     times_s, counts = count_pedestrians(list_boxes, rate_hz)
-    assert set(counts if is_driver else counts[times_s > 6.5]) == {int(not is_driver)}
+    assert set(counts if is_driver else counts[times_s > 1.3]) == {int(not is_driver)}
+
+
+@pytest.mark.parametrize(("rate_hz", "noise_m"), [(5, 0.3), (10, 0.3)])
+def test_noise_does_not_make_a_person_before_a_minibus_its_driver(rate_hz, noise_m):
+    boxes = [build_box("bus", heading_rad=0), build_box("person", 4.8)]
+    times_s, counts = count_pedestrians(lambda _: boxes, rate_hz, 60, noise_m)
+    assert set(counts[times_s > 1.3]) == {1}
+
+
+def test_every_occupant_stays_in_a_bus_that_has_stopped():
+    def list_boxes(time_s):
+        position_m = -(max(4 - time_s, 0) ** 2) + 0j
+        people = [build_box("person", position_m + offset_m) for offset_m in (5, -4.5)]
+        return [build_box("bus", position_m, heading_rad=0), *people]
+
+    assert not count_pedestrians(list_boxes, 10, 20)[1].any()
+
+
+def test_encoder_remembers_the_people_of_a_sensor():
+    encoder = DetectionEncoder(load_bundle("detections"), 0)
+    for index in range(20):
+        encoder.submit_image([build_box("bicycle"), build_box("person", 1.5)], index * 10**8)
+    assert np.count_nonzero(encoder.encode_frame(0).salience) == 2
 
 
 def test_recording_has_the_labels_of_live_input(tmp_path, caplog):

@@ -45,7 +45,7 @@ from polefuse.pole.labels import (
     get_label,
     select_road_users,
 )
-from polefuse.pole.vehicle_history import VehicleHistory
+from polefuse.pole.person_history import PersonHistory
 from polefuse.wire.field_of_view import FieldOfView
 from polefuse.wire.long_range import MAX_LONG_RANGE_M
 
@@ -133,7 +133,7 @@ class DetectionEncoder:
         self._stamping_sensors: set[str] = set()  # their lines have stated a time
         self._image_indices: dict[str, int | None] = {}  # of each sensor's newest image
         self._fields_m: dict[str, FieldOfView] = {}  # by sensor
-        self._histories: dict[str, VehicleHistory] = {}  # by sensor
+        self._histories: dict[str, PersonHistory] = {}  # by sensor
         self._log_times_s: dict[str, float] = {}  # by message format
         self._fitted_sensors: dict[str, NoView] = {}  # their output before their first image
         self.service_state = ServiceState()
@@ -258,7 +258,7 @@ class DetectionEncoder:
         for name, label in zip(names, labels, strict=True):
             if label.role is Role.UNKNOWN:
                 self._log_warning(UNKNOWN_LABEL_WARNING, f"sensor {sensor!r:.60}", name)
-        history = self._histories.get(sensor) or VehicleHistory()
+        history = self._histories.get(sensor) or PersonHistory()
         if sensor in self._inputs:  # which limits the number of sensors
             self._histories[sensor] = history
         users = select_road_users(boxes, labels, capture_ns, history)

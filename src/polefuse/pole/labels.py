@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from polefuse.codec.detection_tokens import CLASS_SIZES_M, Detections
 from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN, TRUCK
-from polefuse.pole.vehicle_history import VehicleHistory
+from polefuse.pole.person_history import PersonHistory
 
 UNKNOWN_LABEL_WARNING: Final = (
     "%s: class %.60r is unknown. Its boxes are dropped, and from a score of 0.5 they make the "
@@ -116,45 +116,48 @@ def _mark_covered(
     return np.asarray(is_covered & is_credible)
 
 
-def _mark_passengers(
-    people: Detections,
-    vehicles: Detections,
-    is_standing: NDArray[np.bool_],
-    history: VehicleHistory,
-) -> NDArray[np.bool_]:
-    """Return which people are on a vehicle.
-
-    Beyond the shortest body of its class, a standing one has only those whom it has carried there.
-    """
-    is_inside = _mark_covered(people, vehicles, _MIN_LENGTHS_M)
-    is_at_end = _mark_covered(people, vehicles, CLASS_SIZES_M[0]) & ~is_inside
-    is_carried = history.mark_occupants(people["position_m"], is_at_end)
-    return np.asarray((is_inside | is_carried | is_at_end & ~is_standing).any(axis=1))
-
-
-def _mark_riders(
-    people: Detections, two_wheelers: Detections, is_standing: NDArray[np.bool_]
-) -> NDArray[np.bool_]:
-    """Return which people ride a two-wheeler. Each has at most one rider, the nearest person.
-
-    The rider of a standing one has a foot on the ground, and so is not projected beyond it.
-    """
+def _pair_riders(people: Detections, two_wheelers: Detections) -> NDArray[np.bool_]:
+    """Return [person, two-wheeler]: who may ride which. Each has at most the nearest person."""
     positions_m = two_wheelers["position_m"]
     offsets_m = (people["position_m"][:, None] - positions_m) * np.exp(-1j * np.angle(positions_m))
-    max_shifts_m = _MAX_RIDER_RANGE_SHARE * np.abs(positions_m) * ~is_standing
-    along_m = offsets_m.real - offsets_m.real.clip(0, max_shifts_m)
+    along_m = offsets_m.real - offsets_m.real.clip(0, _MAX_RIDER_RANGE_SHARE * np.abs(positions_m))
     costs = np.where(
         np.hypot(along_m, offsets_m.imag) < _MAX_RIDER_OFFSET_M, np.abs(offsets_m), math.inf
     )
-    is_rider = np.zeros(len(people), np.bool_)
+    is_rider = np.zeros(costs.shape, np.bool_)
     while costs.min(initial=math.inf) < math.inf:
         person, two_wheeler = np.unravel_index(costs.argmin(), costs.shape)
-        is_rider[person], costs[person], costs[:, two_wheeler] = True, math.inf, math.inf
+        is_rider[person, two_wheeler] = True
+        costs[person], costs[:, two_wheeler] = math.inf, math.inf
     return is_rider
 
 
+def _mark_occupants(
+    people: Detections,
+    vehicles: Detections,
+    may_ride: tuple[NDArray[np.bool_], NDArray[np.bool_]],
+    capture_ns: int,
+    history: PersonHistory,
+) -> NDArray[np.bool_]:
+    """Return which people are on a vehicle. may_ride marks the possible riders and two-wheelers.
+
+    One image cannot tell a driver from a person before a shorter vehicle, nor a rider from a person
+    behind a parked two-wheeler, so history decides those.
+    """
+    offsets_m = people["position_m"][:, None] - vehicles["position_m"]
+    is_rider = np.zeros(offsets_m.shape, np.bool_)
+    is_rider[np.ix_(*may_ride)] = _pair_riders(people[may_ride[0]], vehicles[may_ride[1]])
+    is_certain = _mark_covered(people, vehicles, _MIN_LENGTHS_M)
+    is_certain |= is_rider & (np.abs(offsets_m) < _MAX_RIDER_OFFSET_M)
+    rows, columns = np.nonzero(_mark_covered(people, vehicles, CLASS_SIZES_M[0]) | is_rider)
+    vehicles_m = np.full(len(people), math.nan, np.complex128)
+    vehicles_m[rows] = vehicles["position_m"][columns]
+    is_walking = history.add_image(capture_ns, people["position_m"], vehicles_m)
+    return np.asarray(is_certain.any(axis=1) | np.isfinite(vehicles_m) & ~is_walking)
+
+
 def select_road_users(
-    boxes: Detections, labels: Sequence[Label], capture_ns: int, history: VehicleHistory
+    boxes: Detections, labels: Sequence[Label], capture_ns: int, history: PersonHistory
 ) -> tuple[Detections, bool]:
     """Return the road users among one image's boxes, and whether a likely one may be missing.
 
@@ -175,12 +178,10 @@ def select_road_users(
     is_likely_missing, is_likely = is_likely & is_missing, is_likely & is_kept
     is_pedestrian = is_kept & (boxes["class_index"] == PEDESTRIAN)
     is_vehicle = is_kept & is_likely & ~is_pedestrian
-    is_standing = history.add_image(capture_ns, boxes["position_m"][is_vehicle])
-    if is_pedestrian.any() and is_vehicle.any():
-        people, vehicles = boxes[is_pedestrian], boxes[is_vehicle]
-        is_kept[is_pedestrian] = ~_mark_passengers(people, vehicles, is_standing, history)
-        is_two_wheeler = _mark_role(labels, Role.BICYCLE, Role.MOTORCYCLE)[is_vehicle]
-        if (is_person := is_pedestrian & _mark_role(labels, Role.PERSON)).any():
-            two_wheelers = vehicles[is_two_wheeler], is_standing[is_two_wheeler]
-            is_kept[is_person] &= ~_mark_riders(boxes[is_person], *two_wheelers)
+    if is_pedestrian.any():
+        is_two_wheeler = _mark_role(labels, Role.BICYCLE, Role.MOTORCYCLE)
+        may_ride = _mark_role(labels, Role.PERSON)[is_pedestrian], is_two_wheeler[is_vehicle]
+        is_kept[is_pedestrian] = ~_mark_occupants(
+            boxes[is_pedestrian], boxes[is_vehicle], may_ride, capture_ns, history
+        )
     return boxes[is_kept], bool(is_likely_missing.any())

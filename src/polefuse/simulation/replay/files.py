@@ -27,7 +27,7 @@ from polefuse.pole.labels import (
     get_label,
     select_road_users,
 )
-from polefuse.pole.vehicle_history import VehicleHistory
+from polefuse.pole.person_history import PersonHistory
 from polefuse.simulation.scenario import MAX_DURATION_S, SiteSettings
 from polefuse.simulation.world.objects import RecordArray
 from polefuse.simulation.world.trajectories import (
@@ -173,7 +173,7 @@ def _read_images(directory: Path, pole_ids: NDArray[np.int64]) -> dict[int, list
     order = np.lexsort((detections["position_m"], -detections["score"], indices))
     groups = np.split(order, np.searchsorted(indices[order], np.arange(1, len(keys))))
     images: dict[int, list[SensorImage]] = {pole: [] for pole in pole_ids.tolist()}
-    histories = defaultdict[tuple[int, int], VehicleHistory](VehicleHistory)
+    histories = defaultdict[tuple[int, int], PersonHistory](PersonHistory)
     for (pole, time_ns, sensor), rows in zip(keys.tolist(), groups, strict=True):
         image_labels = [labels[row] for row in rows.tolist()]
         users = select_road_users(detections[rows], image_labels, time_ns, histories[pole, sensor])
