@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.fusion.interface import Coverage, FusedFrame
-from polefuse.jit import internal_kernel, kernel
+from polefuse.jit import kernel
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.value import Records
 from polefuse.results.coverage import PROVISIONAL_BIT, ImpairmentReason
@@ -79,7 +79,7 @@ def _merge_cells(cells: Cells, others: Cells, is_newer: bool) -> bool:
     return has_more
 
 
-@internal_kernel
+@kernel
 def _find_rectangles(
     inputs: tuple[Cells, Masks, Masks, Records, int, NDArray[np.bool_]],
     sets: PoleMasks,
