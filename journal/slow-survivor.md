@@ -83,7 +83,9 @@ The counts are late outcomes of 4,800, over ten seeds in virtual time, with 70% 
 
 The second design failed because those uploads were never sent. The test is `test_few_frames_without_uploads_do_not_return_the_frames_to_a_relieved_survivor`.
 
-**The onset is unchanged:** 248 of 1,800 outcomes are late when 70% of steal begins with the kill, and 200 of 6,000 when it begins later. In those traces, each turn of the slow survivor waits 50 to 120 ms, and even its abstains are late.
+Real processes do not resolve that gain. With 200 intersections and 70% stolen, `92a1e520` had 1,325 (invalid), 650 (invalid) and 0 of 40,000 outcomes late, and this version, alternating with it, 100 (invalid), 0 and 0.
+
+**The onset is not addressed:** 248 of 1,800 outcomes are late when 70% of steal begins with the kill, and 200 of 6,000 when it begins later. In those traces, each turn of the slow survivor waits 50 to 120 ms, and even its abstains are late.
 With 80% stolen, the healthy member owns the frames and mostly abstains, and 27% are late all the same, because the votes alone do not fit. We found no rule that helps there.
 
 ## What failed
