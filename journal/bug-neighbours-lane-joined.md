@@ -43,3 +43,5 @@ Surveys that are 2 to 12 m or 1 to 2° off are within a point of before. At 4°,
 **Still open.** One pair of cars at exactly one speed looks like a wrong survey (`only_the_neighbour_sees`). In the first 21 s of sparse traffic, 7% are missed.
 
 **Tests.** `tests/sector/test_neighbour_poles.py`.
+
+**New seeds.** On seeds 400 to 407, dense lanes 3.5 m apart miss 7% of the cars in the first 21 s, and none later. Sparse ones miss 1 to 6%. The last row has 29 false cars per 100, and is an expected failure under `neighbours_survey`.

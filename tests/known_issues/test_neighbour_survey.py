@@ -26,3 +26,11 @@ def test_sparse_cars_in_a_lane_that_only_the_neighbour_sees_are_published():
     for seed in range(4):
         counts = count_split_lane_errors(seed, gap_m=3.5, spacing_m=48)
         assert counts["missed"] < 0.01 * counts["road_users"]
+
+
+@mark_known_issue("offsets that vary along the road are taken for the cars of another lane")
+def test_error_of_a_neighbours_survey_with_range_errors_causes_no_false_car():
+    for seed in range(400, 403):
+        scene = build_street(seed)
+        counts = start_neighbours(scene, shift_m=3j, range_error_m=5).count_errors(scene, 150)
+        assert counts["false"] < 0.05 * counts["road_users"]
