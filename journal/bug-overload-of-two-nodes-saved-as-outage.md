@@ -42,3 +42,9 @@ The worker now reads the scheduler's accounting: its own CPU time, its time in t
 half of the time is a pause. That alone left most such frames as `overload`: the backlog after a pause is a true overload, which the third member also reported for the frames before it.
 Promises now carry the latest pause, and a frame that overlaps one is an `outage`, also in a late proposal. Not counting the pause as utilization changed little, and broke a test of saturation.
 That costs two small reads per worker in each frame period. Single frames at the onset of an extreme overload can still be saved as `outage`.
+
+## The first frame, fixed later
+
+In virtual time, 1 of 18 slowdowns of two or three nodes by 25 to 60 times saved its first frame as `outage`. The voter promised 500 ms into the overload, before its smoothed utilization or a heartbeat showed anything.
+One interval of which over 60% was taken now counts as busy, and none of the 18 did. A single saturated interval would not do, because the work after a stall of two disks fills one too.
+The test is `test_first_frame_of_an_extreme_overload_is_not_saved_as_an_outage`.

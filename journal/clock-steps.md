@@ -16,3 +16,6 @@ My first draft anchored a group as soon as it served. Two nodes that start with 
 **Expiry.** A restart with clocks three days ahead cannot be told from an outage of three days. Limiting the watermark to the speed of the monotonic clock is safe, but it then crawls through every real outage, and the disk holds that much more. Counting served frames keeps exactly one retention period on disk, at the price that results outlive their period by the length of any outage.
 
 **Not solved.** A group that starts with all clocks ahead decides future frames, and stays ahead after the correction.
+
+**The pause after a backward step** stays, and `test_backward_step_of_all_clocks_pauses_no_result` shows it. The frames up to the earlier time are saved, and final, so a group with the right time has no frame to serve until that time returns.
+Only a wrong clock avoids the pause: slewing by 1% would misdate the results for 500 s after a step of 5 s. We did not build that.

@@ -1,6 +1,6 @@
 # Keeping an overload on time
 
-It replaces the share controller of [load-controller.md](load-controller.md), and the sweep of late frames.
+It replaces the share controller of [load-controller.md](load-controller.md), and the sweep of late frames. [A later entry](overload-results.md) restores the results that it cost.
 
 **Problem.** In an overload, 1 to 10% of the outcomes were late for as long as it lasted, a node fault made about 20 frames late, and a backlog could sustain itself ([K55](bug-known-26-overload-collapse.md)).
 We had assumed that the cost of an abstain caused all of that. Traces of every message of each late frame showed four other causes.

@@ -197,6 +197,16 @@ class SharedWorkers:
         for cluster in self.clusters:
             del cluster.replicas[node]
 
+    def start_node(self, node, costs_ms):
+        """Start the killed node again, with empty disks and the cost factor of the others."""
+        queues, loads = self.clusters[0]._queues, self.clusters[0]._loads
+        queues[node].clear()
+        worker = Worker(node, queues[node], self.clusters, costs_ms)
+        worker.cost_factor, loads[node] = self.workers[0].cost_factor, worker.load
+        self.workers.append(worker)
+        for cluster in self.clusters:
+            cluster.start_replica(node)
+
     def run_frames(self, frame_count):
         """Advance the time, and return the frames that were captured meanwhile."""
         first_frame = self.clusters[0].frame
