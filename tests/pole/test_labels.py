@@ -149,6 +149,17 @@ def test_every_occupant_stays_in_a_bus_that_has_stopped():
     assert not count_pedestrians(list_boxes, 10, 20)[1].any()
 
 
+@pytest.mark.parametrize(("hidden_s", "hidden_count"), [(1, 1), (4, 2)])
+def test_waiting_rider_stays_one_after_a_gap_in_the_detections(hidden_s, hidden_count):
+    def list_boxes(time_s):
+        position_m = -1j * max(3 - time_s, 0) ** 2
+        boxes = [build_box("bicycle", position_m), build_box("person", 1.2 + 1.06 * position_m)]
+        return boxes[hidden_count * (5 <= time_s < 5 + hidden_s) :]
+
+    times_s, counts = count_pedestrians(list_boxes, 10, 15)
+    assert not counts[times_s >= 5 + hidden_s].any()
+
+
 def test_encoder_remembers_the_people_of_a_sensor():
     encoder = DetectionEncoder(load_bundle("detections"), 0)
     for index in range(20):

@@ -10,7 +10,8 @@ from polefuse.constants import SECOND_NS
 Points = NDArray[np.complex128]
 
 _MAX_STEP_M: Final = 2.5  # between two images; a faster person starts a new track in each
-_TRACK_TIMEOUT_NS: Final = 3 * SECOND_NS
+# A waiting rider stays one through a longer occlusion.
+_TRACK_TIMEOUT_NS, _CARRIED_TIMEOUT_NS = 3 * SECOND_NS, 15 * SECOND_NS
 _MAX_MISSED_TRACK_COUNT: Final = 512
 # A vehicle carries a person once both have moved this far since they met. That takes a moving one
 # less than _MIN_AGE_NS.
@@ -18,15 +19,15 @@ _MIN_CARRIED_M: Final = 2.0
 _MIN_AGE_NS: Final = 12 * SECOND_NS // 10
 # In slow images, a file of riders can resemble one that moves slowly backwards.
 _MIN_IMAGE_COUNT: Final = 5
-# They have parted once the person is seen alone this long after their last image together.
-_PARTING_NS: Final = 7 * SECOND_NS // 10
+# They have parted once the person is alone this far from their last position together.
+_PARTING_M: Final = 1.5
 _TRACK: Final = np.dtype(
     [
         ("position_m", "c16"),
         ("first_ns", "i8"),
         ("seen_ns", "i8"),
         ("image_count", "i8"),
-        ("joint_ns", "i8"),  # of the newest image with a vehicle
+        ("joint_m", "c16"),  # position_m in the newest image with a vehicle
         ("start_m", "c16", 2),  # of the person and the vehicle when they met; NaN once they part
         ("is_carried", "?"),
     ]
@@ -44,7 +45,8 @@ class PersonHistory:
 
         vehicles_m has for each person the position of a vehicle that they may be on, or NaN.
         """
-        old = self._tracks[abs(capture_ns - self._tracks["seen_ns"]) <= _TRACK_TIMEOUT_NS]
+        timeouts_ns = np.where(self._tracks["is_carried"], _CARRIED_TIMEOUT_NS, _TRACK_TIMEOUT_NS)
+        old = self._tracks[abs(capture_ns - self._tracks["seen_ns"]) <= timeouts_ns]
         new, is_missed = np.zeros(len(people_m), _TRACK), np.ones(len(old), np.bool_)
         new["first_ns"], new["start_m"] = capture_ns, np.nan
         if len(old) and len(new):
@@ -56,8 +58,8 @@ class PersonHistory:
         new["position_m"], new["seen_ns"] = people_m, capture_ns
         new["image_count"] += 1
         pairs_m, is_joint = np.column_stack([people_m, vehicles_m]), np.isfinite(vehicles_m)
-        new["joint_ns"][is_joint] = capture_ns
-        has_parted = abs(capture_ns - new["joint_ns"]) > _PARTING_NS
+        new["joint_m"][is_joint] = people_m[is_joint]
+        has_parted = abs(people_m - new["joint_m"]) > _PARTING_M
         new["start_m"][has_parted], new["is_carried"][has_parted] = np.nan, False
         has_met = is_joint & np.isnan(new["start_m"][:, 0])
         new["start_m"][has_met] = pairs_m[has_met]
