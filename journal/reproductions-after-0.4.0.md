@@ -12,7 +12,19 @@ Several scripts rely on behaviour that has since changed on purpose. They need t
 | Intersections that are added after a restore get new IDs. | Give `former_intersection_id`. |
 | `import-volume` exits 1 if it leaves anything behind. | Accept that status. |
 
-Each fixed script was rerun by whoever fixed it. The whole set has not been run on one commit since.
+The mock controller of `signals/priority-stays-for-unobserved-bus` must also answer the adapter's poll of the request's status.
+
+## All scripts on 92a1e520
+
+The list names 104 scripts. Each ran on one core of a machine with a load of 30 to 90, and 98 held at once. Two more held once their set-up was adapted as above, and still fail on 01a55688. The other four judge lateness:
+
+| Script | Result |
+|---|---|
+| `history/known-26-overload-collapse`, `history/known-27-fault-during-overload` | Every outcome was late. They also fail on cores of their own. |
+| `limits/pole-change-late-in-large-sector` | 60 frames were late or missing. |
+| `signals/large-gtfs-feed-stalls-adapter` | One gap between writes took 0.52 s. |
+
+The last two had held on cores of their own when they were fixed.
 
 ## Two signal scripts
 
