@@ -1,37 +1,20 @@
 """A standby's Prepare must not make a distant owner late, if that standby then cannot vote."""
 
-from random import Random
-
 import pytest
 
-from polefuse.constants import SECOND_NS
-from polefuse.simulation.links import compute_link_state
-from polefuse.simulation.scenario import WARM_UP_NS
+from tests.support.simulation.faulty_standby import (
+    FAULT_DURATION_S,
+    build_document,
+    cut_links,
+    draw_fault_time_s,
+)
 from tests.support.simulation.virtual_run import compute_report
 
-FAULT_DURATION_S = 2.2
 STANDBY_FAULTS = {
     "stalled disk": {"kind": "stall_disk", "delay_ms": 3000},
     "no inbound messages": {"kind": "partition_node", "from": "peers", "one_way": "inbound"},
     "pause": {"kind": "pause_node"},
 }
-
-
-def draw_fault_time_s(seed):
-    return 6 + Random(seed).random() / 10
-
-
-def build_document(seed, round_trips_ms, spike_fraction=0, routing="pair", events=()):
-    """The budget binds, so frames close as late as their plans allow."""
-    return {
-        "seed": seed,
-        "duration_s": 9,
-        "site": {"intersections": 4, "budget_mbit_s": 0.05},
-        "traffic": {"mean_objects": 8},
-        "radio": {"spike_fraction": spike_fraction},
-        "cluster": {"zones": 3, "zone_round_trip_ms": round_trips_ms, "routing": routing},
-        "events": list(events),
-    }
 
 
 @pytest.mark.parametrize("routing", ["pair", "spread"])
@@ -64,14 +47,6 @@ def test_standby_with_a_stalled_disk_does_not_preempt_an_owner_with_late_relays(
 def test_cut_link_between_owner_and_standby_makes_nothing_late(
     monkeypatch, seed, round_trips_ms, spike_fraction, links
 ):
-    def compute_cut_link_state(scenario, source, destination, offset_ns, faults):
-        state = compute_link_state(scenario, source, destination, offset_ns, faults)
-        elapsed_s = (offset_ns - WARM_UP_NS) / SECOND_NS - draw_fault_time_s(seed)
-        is_cut = (source, destination) in links and 0 <= elapsed_s < FAULT_DURATION_S
-        return state._replace(loss=1.0) if is_cut else state
-
-    monkeypatch.setattr(
-        "polefuse.simulation.virtual.peer_network.compute_link_state", compute_cut_link_state
-    )
+    cut_links(monkeypatch, seed, links)
     report = compute_report(build_document(seed, round_trips_ms, spike_fraction))
     assert (report.violations, report.deadline_miss_count) == ([], 0)

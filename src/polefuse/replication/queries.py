@@ -37,6 +37,11 @@ class ReplicaQueries(ReplicaRoles):
         """The last close, from capture, that leaves time for this owner's measured commits."""
         return self._commit_meter.latest_close_offset_ns
 
+    @property
+    def vote_bound_frame(self) -> int:
+        """No run of this replica has voted on a later frame."""
+        return self._fence.vote_bound_frame
+
     def get_round_trip_ns(self, node: int) -> int:
         """Return the measured round trip to node; 0 if it cannot take part in a takeover."""
         return self._timing.round_trips_ns.get(node, 0)

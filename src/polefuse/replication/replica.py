@@ -260,6 +260,10 @@ class Replica(ReplicaQueries):
         self._reader.start_read(request_id, first_frame, frame_count)
         self._deadline_ns = min(self._deadline_ns, self._reader.deadline_ns)
 
+    def inherit_vote_bound(self, frame: int) -> None:
+        """Pass in the final vote_bound_frame of the directly preceding run, before any input."""
+        self._fence.inherit_vote_bound(frame)
+
     def set_target(self, configuration: EpochSettings) -> None:
         """Request an epoch with configuration. Two members must make the same request."""
         self._membership.set_target(configuration, self._site_first_frame)
@@ -381,11 +385,14 @@ class Replica(ReplicaQueries):
         if not self._foreign_service.admit_heartbeat(node, message.summary, known_bounds, frame):
             return
         previous = self._membership.peers.get(node)
-        if previous is None or previous.summary.incarnation != message.summary.incarnation:
+        is_new = previous is None or previous.summary.incarnation != message.summary.incarnation
+        if is_new:
             self._tick_ns = self._timeline.now.monotonic_ns  # A restarted peer waits for its fence.
         self._membership.record_heartbeat(node, message)
         self._heartbeats.receive_heartbeat(node, message)
         self._timing.observe_heartbeat(node)
+        if previous and (is_new or previous.summary.fence_frame == MAX_FRAME):
+            self._proposer.resend_requests(node, message.summary.fence_frame)
         self._ownership.update_slow_node()
         self.clock_offset_ns = self._timeline.clock.offset_ns
         self._takeovers.reset_deadline()

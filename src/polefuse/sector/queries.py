@@ -95,6 +95,11 @@ class SectorQueries:
         return self._replica.clock_offset_ns
 
     @property
+    def vote_bound_frame(self) -> int:
+        """No run of this replica has voted on a later frame."""
+        return self._replica.vote_bound_frame
+
+    @property
     def owner_node(self) -> int | None:
         """The owner that the newest decision names."""
         return self._replica.owner_node

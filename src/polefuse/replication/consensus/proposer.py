@@ -236,6 +236,13 @@ class Proposer:
             grace_end_ns = self._timeline.now.monotonic_ns + PREEMPTION_GRACE_NS
             round_.expiry_ns = min(round_.expiry_ns, grace_end_ns)
 
+    def resend_requests(self, node: int, fence_frame: int) -> None:
+        """Repeat the requests above fence_frame that node has missed while it had no fence."""
+        for round_ in self.rounds.values():
+            is_awaited = node in round_.voters.nodes and node not in round_.weights
+            if round_.request and is_awaited and round_.start > fence_frame:
+                self._outbox.send_message((node,), round_.request)
+
     def poll_rounds(self, known: FrameSet) -> int:
         """Drop finished rounds, retransmit, and return the time at which that is next due."""
         now_ns, deadline_ns = self._timeline.now.monotonic_ns, NEVER_NS

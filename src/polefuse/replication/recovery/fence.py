@@ -18,6 +18,7 @@ class Fence:
     may hide other members, the clock bounds it, because acceptors do not vote on future frames.
 
     The peers may have been rolled back too, so no report lowers the fence below witness_frame.
+    The previous run lowers both, if it passes on its vote_bound_frame in memory.
 
     Attributes:
         frame: The newest fenced frame.
@@ -29,19 +30,29 @@ class Fence:
     def __init__(self, timeline: Timeline, membership: Membership) -> None:
         self._timeline = timeline
         self._membership = membership
-        self.frame = self._restart_frame = self.witness_frame = MAX_FRAME
+        self.frame = self._restart_frame = self.witness_frame = self._inherited_frame = MAX_FRAME
         self.highest_frame = self.reported_frame = NO_FRAME
         self._start_ns: int | None = timeline.now.monotonic_ns  # None for the first process
         self._lost_frame = NO_FRAME
         self._is_exact = False
         self._reports: dict[int, Summary] = {}
 
+    @property
+    def vote_bound_frame(self) -> int:
+        """No run of this replica has voted on a later frame. It is MAX_FRAME if unknown."""
+        return max(self.frame, self.highest_frame)
+
+    def inherit_vote_bound(self, frame: int) -> None:
+        """Adopt the final vote_bound_frame of the run that directly precedes this one."""
+        self._inherited_frame = frame
+
     def update_witness_frame(self) -> None:
         """Follow the group clock, which has received a sample."""
         timeline = self._timeline
         if self._start_ns is not None and timeline.clock.is_synchronized:
             start_ns = self._start_ns + timeline.clock.offset_ns
-            self.witness_frame = timeline.get_frame_at(start_ns - EARLIEST_VOTE_NS) + 1
+            start_frame = timeline.get_frame_at(start_ns - EARLIEST_VOTE_NS)
+            self.witness_frame = min(start_frame, self._inherited_frame) + 1
             self._update_frame()
 
     def witness_all_frames(self) -> None:
@@ -63,6 +74,7 @@ class Fence:
         """Fence all frames until the peers report again. Only lost_frame stays covered then."""
         self.frame = self._restart_frame = MAX_FRAME
         self._lost_frame, self._is_exact, self._reports = lost_frame, False, {}
+        self._inherited_frame = MAX_FRAME
 
     def discard_reports(self) -> None:
         """Fence all frames until the peers report again."""
@@ -79,9 +91,10 @@ class Fence:
             for peer, item in self._reports.items()
             if self._membership.is_conclusive(peer, item)
         }
+        first_frame = self._membership.epochs.items[-1].first_frame
         bound = max(
             self.highest_frame,
-            self._membership.epochs.items[-1].first_frame - 1,
+            first_frame - 1,
             *(report.highest_frame for report in (summary, *reports.values())),
         )
         if {self._membership.node, *reports} >= {*self._membership.epochs.get_members(MAX_FRAME)}:
@@ -89,7 +102,8 @@ class Fence:
             self.reported_frame = max(item.highest_frame for item in (summary, *reports.values()))
         else:
             bound = max(bound, self._compute_clock_bound(summary))
-        self._restart_frame = min(self._restart_frame, bound)
+        inherited_bound = max(self._inherited_frame, first_frame - 1)
+        self._restart_frame = min(self._restart_frame, bound, inherited_bound)
         self._update_frame()
 
     def _update_frame(self) -> None:

@@ -10,6 +10,7 @@ from polefuse.server.configuration.maps import MapFiles
 from polefuse.server.disk.data_directory import DataDirectory
 from polefuse.server.network.credentials import InstalledCredentials
 from polefuse.server.runtime.environment import NodeEnvironment
+from polefuse.server.runtime.vote_bounds import VoteBounds
 from polefuse.server.status.exchange import StatusExchange
 
 
@@ -46,6 +47,7 @@ class NodeContext:
     is_time_confirmed: ctypes.c_int64 = field(default_factory=_create_shared_integer)
     # The group time that a worker has last begun to write to the run record.
     recorded_end_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
+    vote_bounds: VoteBounds = field(default_factory=VoteBounds)
 
     def __post_init__(self) -> None:
         memory = mmap.mmap(-1, self.node.workers * ctypes.sizeof(ctypes.c_int64))

@@ -126,6 +126,7 @@ class SectorDriver:
             worker_load,
             context.bundles.loaded,
         )
+        self._replica.inherit_vote_bound(context.vote_bounds.take_bound(sector.id))
         start_population(self._replica.list_working_arrays())
         self._replica.set_discard_handler(release_in_thread)
         self._trace = TraceRing(context.node.id, sector.phase_ns)
@@ -277,6 +278,8 @@ class SectorDriver:
 
     async def close(self) -> None:
         """Stop the replica. The UDP port is released last, as it is the lock on the directory."""
+        if not self.feed.is_closed:  # A run that has failed may have an inconsistent state.
+            self._context.vote_bounds.store_bound(self._sector.id, self._replica.vote_bound_frame)
         self.feed.close()
         for future in self._reads.values():
             if not future.done():

@@ -72,6 +72,7 @@ from polefuse.storage.requests import BulkRequest, StorageCompletion
 # The longest time for which a disk thread waits for the GIL; the default is 5 ms.
 _SWITCH_INTERVAL_S: Final = 0.001
 _START_RETRY_INTERVAL_S: Final = 0.25
+_BIND_RETRY_INTERVAL_S: Final = 0.002
 _RESTART_DELAY_S: Final = 1.0  # of a replica that has failed
 # A change that a peer already uses normally arrives within this time, so the streams stay open.
 _MAX_OUTDATED_CHECKS: Final = 2 * SECOND_NS // CHECK_INTERVAL_NS
@@ -336,7 +337,7 @@ class _Worker:
             file_system = await asyncio.to_thread(context.environment.open_file_system, path)
             context.data_directory.verify_lock()
             await asyncio.to_thread(claim_sector_directory, path, site.generation)
-            pole_socket = PoleSocket(context.listen_host, context.node.get_pole_port(sector.id))
+            pole_socket = await self._bind_pole_socket(sector.id)
         except (InputError, OSError) as error:
             log_warning("replica_not_started", sector=sector.id, error=error)
             return f"sector {sector.name} cannot start: {error}"
@@ -357,6 +358,16 @@ class _Worker:
             self._drivers[sector.id].handle_live_epoch = self._results.update_streams
             stack.pop_all()
         return ""
+
+    async def _bind_pole_socket(self, sector_id: int) -> PoleSocket:
+        """At the first attempt, wait briefly for a worker that is just stopping the replica."""
+        address = self._context.listen_host, self._context.node.get_pole_port(sector_id)
+        deadline_s = time.monotonic() + _START_RETRY_INTERVAL_S
+        while not self._reporter.sector_problems.get(sector_id) and time.monotonic() < deadline_s:
+            with contextlib.suppress(InputError, OSError):
+                return PoleSocket(*address)
+            await asyncio.sleep(_BIND_RETRY_INTERVAL_S)
+        return PoleSocket(*address)
 
     def _serve_segment(self, stream: socket.socket) -> None:
         replicas = {sector: driver.replica_files for sector, driver in self._drivers.items()}

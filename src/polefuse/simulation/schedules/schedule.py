@@ -58,6 +58,7 @@ class Fault:
     node: int
     amount: int = 0
     disk: DiskState = DiskState.POWER_LOSS
+    keeps_vote_bound: bool = False  # across a CRASH, as in a move between two workers of the node
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,19 @@
+"""Faults after which the round trips between zones leave too little time, in virtual time."""
+
+from tests.support.known_issues import mark_known_issue
+from tests.support.sector.worker_move import list_late_frames
+from tests.support.simulation.faulty_standby import build_document, cut_links
+from tests.support.simulation.virtual_run import compute_report
+
+
+@mark_known_issue("decisions reach the cut-off member through the third", is_deterministic=False)
+def test_cut_link_among_three_distant_members_makes_nothing_late(monkeypatch):
+    for seed in (6121, 6128):
+        cut_links(monkeypatch, seed, [(0, 1)])
+        assert compute_report(build_document(seed, 60)).deadline_miss_count == 0
+
+
+@mark_known_issue("the new worker votes only once it has connected to a peer and heard from it")
+def test_node_fault_during_a_slow_worker_move_makes_nothing_late():
+    # Five round trips of 60 ms, for the connection and the first heartbeats.
+    assert list_late_frames(0, failed_node=1, failure_delay_ms=0, move_duration_ms=300) == []

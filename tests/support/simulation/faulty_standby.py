@@ -1,0 +1,40 @@
+"""Scenarios in which the standby of a distant group is faulty."""
+
+from random import Random
+
+from polefuse.constants import SECOND_NS
+from polefuse.simulation.links import compute_link_state
+from polefuse.simulation.scenario import WARM_UP_NS
+
+FAULT_DURATION_S = 2.2
+
+
+def draw_fault_time_s(seed):
+    return 6 + Random(seed).random() / 10
+
+
+def build_document(seed, round_trips_ms, spike_fraction=0, routing="pair", events=()):
+    """The budget binds, so frames close as late as their plans allow."""
+    return {
+        "seed": seed,
+        "duration_s": 9,
+        "site": {"intersections": 4, "budget_mbit_s": 0.05},
+        "traffic": {"mean_objects": 8},
+        "radio": {"spike_fraction": spike_fraction},
+        "cluster": {"zones": 3, "zone_round_trip_ms": round_trips_ms, "routing": routing},
+        "events": list(events),
+    }
+
+
+def cut_links(monkeypatch, seed, links):
+    """Drop the packets of links, which are pairs of source and destination, during the fault."""
+
+    def compute_cut_link_state(scenario, source, destination, offset_ns, faults):
+        state = compute_link_state(scenario, source, destination, offset_ns, faults)
+        elapsed_s = (offset_ns - WARM_UP_NS) / SECOND_NS - draw_fault_time_s(seed)
+        is_cut = (source, destination) in links and 0 <= elapsed_s < FAULT_DURATION_S
+        return state._replace(loss=1.0) if is_cut else state
+
+    monkeypatch.setattr(
+        "polefuse.simulation.virtual.peer_network.compute_link_state", compute_cut_link_state
+    )
