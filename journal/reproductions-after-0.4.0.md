@@ -24,7 +24,7 @@ The list names 104 scripts. Each ran on one core of a machine with a load of 30 
 | `limits/pole-change-late-in-large-sector` | 60 frames were late or missing. |
 | `signals/large-gtfs-feed-stalls-adapter` | One gap between writes took 0.52 s. |
 
-The last two had held on cores of their own when they were fixed.
+On four cores, at a load of 25, the feed held, and the pole changes made 2 frames late by up to 18 ms. That one was not repeated on an idle machine.
 
 ## Two signal scripts
 
