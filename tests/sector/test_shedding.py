@@ -10,7 +10,12 @@ from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.sector.shedding import is_frame_served
 from polefuse.wire.drops import DropReason
-from tests.support.sector.shared_workers import SHARD_COSTS_MS, SharedWorkers
+from tests.support.sector.shared_workers import (
+    PLACEMENTS,
+    PROFILED_COSTS_MS,
+    SHARD_COSTS_MS,
+    SharedWorkers,
+)
 from tests.support.sector.shedding import collect_reasons, pause_two_nodes, run_at_frame_share
 from tests.support.sector_cluster import start_cluster
 
@@ -217,3 +222,14 @@ def test_shards_with_equal_phases_share_an_overloaded_worker_fairly(cost_factor)
     result_counts = [count_results(cluster, frames) for cluster in workers.clusters]
     pairs = [result_counts[node::3] for node in range(3)]
     assert [pair for pair in pairs if max(pair) > 3 * min(pair)] == []
+
+
+def test_first_frame_of_an_extreme_overload_is_not_saved_as_an_outage():
+    workers = SharedWorkers(PROFILED_COSTS_MS, PLACEMENTS[:3])
+    workers.set_cost_factor(0.5)
+    workers.run_frames(5)
+    for worker in workers.workers[:2]:
+        worker.slowdown = 40
+    frames = workers.run_frames(20)
+    reasons = collect_reasons(workers, frames)
+    assert AbstainReason.OVERLOAD in reasons and AbstainReason.OUTAGE not in reasons

@@ -307,14 +307,15 @@ class TakeoverScheduler:
         if owner_node == membership.slow_node or self._is_owner_silent(frame, state):
             return max(close_ns - timing.farthest_round_trip_ns - max(timing.work_ns, 0), 0)
         if state.is_owner_overloaded:  # A takeover can only abstain, so it waits while it may.
-            return timing.compute_failure_offset_ns(close_ns, LATEST_TAKEOVER_NS)
-        # A result without uploads is the last resort.
-        has_uploads = membership.node in state.receivers or not state.receivers
-        timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
-        offset_ns = timing.compute_takeover_offset_ns(
-            close_ns, owner_node, state.receivers, timeout_ns
-        )
-        if not self._load.has_failover_queues:
+            offset_ns = timing.compute_failure_offset_ns(close_ns, LATEST_TAKEOVER_NS)
+        else:  # A result without uploads is the last resort.
+            has_uploads = membership.node in state.receivers or not state.receivers
+            timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
+            offset_ns = timing.compute_takeover_offset_ns(
+                close_ns, owner_node, state.receivers, timeout_ns
+            )
+        may_be_fusing = state.is_owner_overloaded and self._load.has_long_fusions
+        if may_be_fusing or not self._load.has_failover_queues:
             return offset_ns
         # Queues lengthen the measured durations, but the other sectors reveal a failure sooner.
         failure_ns = self._load.find_failure_ns(owner_node) - self._timeline.get_capture_ns(frame)

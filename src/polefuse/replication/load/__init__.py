@@ -32,9 +32,9 @@ later, so they grant uploads for more frames, and for at least half unless none 
 A fusion must now end by 145 ms, which leaves time for a takeover, or start by 80 ms. It does not
 start while a peer has just fallen silent, if it would hold the votes on the previous frame too
 long, or if a sector that has waited longer would lose its frame. The worker receives its sectors'
-uploads without a standby, which takes over only at 180 ms. Reads get 1% of the core. The metrics
-`economy_frames_total` and `overload_frames_total` count cheaper plans and frames during an
-overload.
+uploads without a standby, which takes over at 180 ms, or from a silent owner. Reads get 1% of the
+core. The metrics `economy_frames_total` and `overload_frames_total` count cheaper plans and frames
+during an overload.
 
 A shed frame is proposed together with the frame before it, up to 90 ms before its own capture, so
 the two share each message and durable write. Nobody can read it before its capture. It is published

@@ -87,7 +87,7 @@ class OverloadRecord:
         lag_ns = max(latest_ns - previous_ns, now_ns - latest_ns) - _MAX_UPDATE_INTERVAL_NS
         has_queue = max([lag_ns, *(peer.queue_ns for peer in peers)]) > _MIN_QUEUE_NS
         is_queued = has_queue and self._load.utilization > _MIN_QUEUED_UTILIZATION
-        if is_queued or self._load.level >= LoadLevel.SATURATED:
+        if is_queued or self._load.has_lost_interval or self._load.level >= LoadLevel.SATURATED:
             self._busy_frame = frame
             # A backlog that delays this replica's heartbeats delays its peers' messages as well.
             oldest_ns = min(oldest_ns, max(previous_ns, resume_ns))

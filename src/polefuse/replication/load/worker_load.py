@@ -85,7 +85,6 @@ _BACKLOG_SHARE_DECREASE: Final = 0.2
 _SHARE_SMOOTHING: Final = 1 / 3
 # Plans exceed the mean share by the margin, and serve every second frame while any frames fit.
 _PLAN_MARGIN, _MIN_PLANNED_SHARE = 0.1, 0.5
-# A worker that fuses this long at a time delays the votes that it is asked for.
 _LONG_FUSION_NS: Final = 40 * MILLISECOND_NS
 # Frames are shed in advance after a shortage in this many of GRANT_HORIZON_FRAMES intervals. A
 # plan acts that late, so it would outlast a briefer one.
@@ -189,10 +188,15 @@ class WorkerLoad:
         return self.utilization < _TAKEOVER_UTILIZATION and self._can_help_peers
 
     @property
+    def has_long_fusions(self) -> bool:
+        """Whether a peer that is as slow would neither vote nor send for long during a fusion."""
+        return self.meter.fusion_ns > _LONG_FUSION_NS
+
+    @property
     def needs_both_voters(self) -> bool:
         """Whether a late proposal is worth a third vote."""
         if self.is_shedding:  # One of the peers is probably not in a fusion.
-            return self.meter.is_fusion_ending and self.meter.fusion_ns > _LONG_FUSION_NS
+            return self.meter.is_fusion_ending and self.has_long_fusions
         return self.has_failover_queues and self._can_help_peers
 
     @property
@@ -229,6 +233,11 @@ class WorkerLoad:
         """Whether this worker is saturated, or has to wait for a core most of the time."""
         is_contended = self.meter.interval_start_ns < self._contention_end_ns
         return is_contended or self.level >= LoadLevel.SATURATED
+
+    @property
+    def has_lost_interval(self) -> bool:
+        """Whether most of the latest interval was taken from it, which no level shows yet."""
+        return self._sample.stolen_share > 2 * _MIN_STOLEN_SHARE
 
     @property
     def has_idle_core(self) -> bool:
