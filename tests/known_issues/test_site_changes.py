@@ -7,3 +7,8 @@ from tests.support.known_issues import mark_known_issue
 @mark_known_issue("one epoch carries both changes, and a move needs the seals of all members")
 def test_intersection_added_during_a_blocked_move_is_served_within_5_s():
     assert not find_violations(*generate_shard_scenario(171000005))
+
+
+@mark_known_issue("not analysed; the move is interrupted by several faults", is_deterministic=False)
+def test_intersection_added_during_a_blocked_move_lacks_no_later_frame():
+    assert not find_violations(*generate_shard_scenario(704000045))

@@ -7,7 +7,7 @@ from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.limits import EPOCH_HORIZON_FRAMES
 from polefuse.replication.membership.epochs import EpochList
-from polefuse.simulation.schedules.__main__ import check_seed
+from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.checkers import (
     find_violations,
     index_first_deliveries,
@@ -225,3 +225,7 @@ def test_missed_epoch_that_a_later_one_has_ended_uses_one_budget(monkeypatch):
 
 def test_member_of_an_epoch_that_it_has_not_learned_does_not_retire():
     assert check_seed(554001309)[0] == {}
+
+
+def test_members_do_not_wait_for_node_0_after_it_has_left_as_the_last_owner():
+    assert check_seed(706000629, ScheduleKind.REGISTER)[0] == {}

@@ -412,7 +412,8 @@ class TakeoverScheduler:
         if node == self._membership.node or not self._membership.is_reachable(node):
             return False
         states = (self._frames.get(key) for key in range(frame - PLAN_LEAD_FRAMES, frame + 1))
-        return any(item and item.progress[0].node == node for item in states)
+        ballots = (item.progress[0] for item in states if item)
+        return any(ballot != NO_BALLOT and ballot.node == node for ballot in ballots)
 
     def _is_owner_silent(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether the owner has missed an earlier frame, and is still silent."""
