@@ -73,9 +73,29 @@ With the first version, `benchmarks/fusion_accuracy.py` on seeds 41 to 43 lost a
 **Found on the way.** With those lanes 3.5 or 7 m apart, 8 to 41% of the cars are missed, before and after. My guess was that the mean offset made the pole suspect, but also requiring a small scatter of the offsets changed no figure.
 So the ordinary association probably joins them, since a token from 170 m is metres uncertain. [Both were causes](bug-neighbours-lane-joined.md).
 
+## Failovers, and a flag
+
+Snapshots now carry the large offsets, keyed by all surveys within 350 m. A pole with a probable one is disputed: both intersections are `unverified`, and no alarm rests on its tokens alone at the other one.
+Once an offset applies, the slots of the uncorrected tokens are removed. [Platoons](bug-platoon-teaches-survey-offset.md) added one more condition.
+
+Cells are false cars per 100 and alarm frames, on seeds 200 to 205: from 6 to 14 s after the start, and for 8 s after a failover at 21 s.
+
+| Neighbour's poles | Start, before | Now | Failover, before | Now |
+|---|---|---|---|---|
+| 8 m across | 23, 65 | 19, 34 | 51, 157 | 0, 0 |
+| 12 m along | 22, 0 | 18, 0 | 43, 0 | 0, 0 |
+| Turned by 4° | 29, 0 | **36**, 0 | 63, 0 | 19, 0 |
+| 8 m; own poles miss the west half | 46, 0 | 42, 0 | 57, 0, and 14 missed | 2.3, 0 |
+| 3 m at 70 m | 4.7, 67 | Unchanged | 7.9, 65 | Unchanged |
+
+**Failed.** A pole that took over the evidence of another with the same candidate cut the first cell to 11. But it also established a false offset between two exactly surveyed lanes, with 28 missed and 93 false cars.
+
+Poles with a small mean offset were first disputed too, and near the border also at their own intersection. At 70 m that cut the alarm frames from 67 to 25 in six scenes, and left the false cars at 4.9%.
+But in the field world without a fault, 25 to 34% of the poles have such an offset at any time, so it is no evidence of a wrong survey. No pole there had a large one, in three runs of 60 s.
+
 ## What remains
 
-- A large offset doubles cars until four have passed both intersections' poles, and again after each change of owner. Nothing reports it.
+- After a start, a large offset doubles cars until four have passed both intersections' poles. `status` does not name the neighbour.
 - Where two circles of 40 m overlap, each survey rules its own half, and a car can be doubled at the border.
 - A road user that only the neighbour sees has the neighbour's error, unless that is large.
-- The offsets are not in the snapshot, so a new owner trusts a wrong neighbour for its first samples. A failover was not measured.
+- Small offsets are not in the snapshot. With 3 m, the 8 s after a failover have 1.4 false cars per 100.

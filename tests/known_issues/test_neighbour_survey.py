@@ -8,9 +8,10 @@ from tests.support.sector.neighbour_poles import (
 
 @mark_known_issue("an offset over about 6 m is learned from four passing cars")
 def test_large_error_of_a_neighbours_survey_causes_no_false_car():
-    scene = build_street(1)
-    counts = start_neighbours(scene, shift_m=-8j).count_errors(scene, 80)
-    assert counts["false"] < 0.05 * counts["road_users"]
+    for seed in (1, *range(200, 206)):
+        scene = build_street(seed)
+        counts = start_neighbours(scene, shift_m=-8j).count_errors(scene, 80)
+        assert counts["false"] < 0.05 * counts["road_users"]
 
 
 @mark_known_issue("each survey rules its own half of the street")

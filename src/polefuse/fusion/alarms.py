@@ -48,12 +48,17 @@ def _may_be_one_road_user(objects: ObjectTable, pair: Record, slots: RecordArray
 
 @internal_kernel
 def _count_doubtful_poles(table: SlotTable, poles: RecordArray, index: int) -> int:
-    """Return how many doubtful poles see a slot now, or 0 if another pole does too."""
+    """Return how many doubtful poles see a slot now, or 0 if another pole does too.
+
+    A neighbour's pole with a large offset from the slot's intersection counts too.
+    """
     slot, count = table.slots[index], 0
     for link_index in range(slot.link_count):
         alive_frame = get_link(table.links, index, link_index).alive_frame
         if count_frames(alive_frame, slot.alive_frame) <= _MAX_LINK_LAG_FRAMES:
-            if not poles[slot.link_pole_rows[link_index]].is_doubtful:
+            pole = poles[slot.link_pole_rows[link_index]]
+            is_disputed = pole.is_disputed and pole.intersection_row != slot.intersection_row
+            if not (pole.is_doubtful or is_disputed):
                 return 0
             count += 1
     return count

@@ -62,8 +62,15 @@ POLE_DTYPE: Final = np.dtype(
         ("large_offsets_m", np.complex64, OFFSET_BIN_COUNT),
         ("offset_voter_ids", np.uint32, (OFFSET_BIN_COUNT, OFFSET_VOTER_COUNT)),
         ("offset_ranges_m", np.float32, (OFFSET_BIN_COUNT, 2)),  # of the nearest and furthest token
+        # See calibration/neighbour_surveys.py.
+        *((name, np.int32) for name in ("applied_offset_mask", "is_disputed")),
     ],
     align=True,
+)
+# What a pole has shown about the surveys of its neighbours.
+OFFSET_FIELDS: Final = (
+    *("offset_sums", *_VOTE_NAMES, "offset_evidence", "offset_voter_counts", "large_offsets_m"),
+    *("offset_voter_ids", "offset_ranges_m", "applied_offset_mask", "is_disputed"),
 )
 # What misses.py reads of a pole in one frame, in half a cache line.
 OBSERVER_DTYPE: Final = np.dtype(

@@ -41,14 +41,21 @@ def is_in_lockstep(slot: Record, other: Record) -> bool:
 
 
 @internal_kernel
+def is_probable_offset(pole: Record, index: int) -> bool:
+    """Return whether the candidate in bin index lacks at most half of its evidence."""
+    if pole.offset_evidence[index] < _MIN_EVIDENCE / 2:
+        return False
+    offset_m, ranges_m = complex(pole.large_offsets_m[index]), pole.offset_ranges_m[index]
+    has_span = ranges_m[1] - ranges_m[0] > measure_length(offset_m) + _SPAN_MARGIN_M
+    return bool(has_span and pole.offset_voter_counts[index] == OFFSET_VOTER_COUNT)
+
+
+@internal_kernel
 def get_applied_offset(pole: Record, index: int) -> complex:
     """Return the offset of the pole's tokens in bin index, or 0 unless it is established."""
-    if pole.offset_evidence[index] < _MIN_EVIDENCE:
+    if pole.offset_evidence[index] < _MIN_EVIDENCE or not is_probable_offset(pole, index):
         return 0j
-    offset_m, ranges_m = complex(pole.large_offsets_m[index]), pole.offset_ranges_m[index]
-    is_established = pole.offset_voter_counts[index] == OFFSET_VOTER_COUNT
-    is_established &= ranges_m[1] - ranges_m[0] > measure_length(offset_m) + _SPAN_MARGIN_M
-    return complex(offset_m * is_established)
+    return complex(pole.large_offsets_m[index])
 
 
 @internal_kernel

@@ -58,6 +58,8 @@ In each frame:
   by one lag of up to 0.75 s.
 - Compare the lanes. Module: `other_traffic`. A pole is also excluded if it and the others lack each
   other's moving road users, about three vehicles each, on paths that both use.
+- Check the neighbours. Module: `neighbour_surveys`. A large offset from the next intersection's
+  survey makes the results of both `unverified`.
 - Learn the view. Module: `field_of_view`. Detections and misses by bearing tell the filter where a
   camera's silence means nothing.
 

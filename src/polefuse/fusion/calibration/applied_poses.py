@@ -161,13 +161,13 @@ def _write_pose(
 
 
 @internal_kernel
-def _check_survey(group: Record, monitors: RecordArray) -> None:
+def _check_survey(group: Record, monitors: RecordArray, frame: int) -> None:
     """Set the group's survey_status, and is_discordant of its members.
 
     A pole is discordant if its survey is over MAX_CORRECTION_M from that of each verified partner.
     Least squares divides such an error between two poles, so neither estimate shows it.
     """
-    group.survey_status = _RELATIVE
+    group.survey_status = _RELATIVE if frame >= group.dispute_end_frame else _UNVERIFIED
     for member, row in enumerate(group.pole_rows[: group.member_count]):
         partner_count = concordant_count = 0
         shift_m, monitor = _measure_centre_shift(group, monitors, member), monitors[row]
@@ -209,7 +209,7 @@ def apply_group(
         jump_m = abs(previous_m - complex(pole.x_m, pole.y_m))
         jump_m += TYPICAL_RANGE_M * abs(wrap_angle(previous_rad - pole.heading_rad))
         if pole.weight > 0 and (is_excluded or jump_m > _JUMP_M):
-            forget_pole(table, row)
+            forget_pole(table, row, -1)
         monitor.is_excluded, pole.weight = is_excluded, not is_excluded
         is_disputed = is_excluded or monitor.has_proposal or monitor.is_doubtful
         if (is_disputed or had_knock) and not has_knock:
@@ -232,7 +232,7 @@ def apply_group(
         pole.variance_scale = state.variance_priors[row] * math.exp(log_variance)
         publish_visibilities(monitor, pole)
     group.needs_assessment &= is_assessment_due
-    _check_survey(group, state.monitors)
+    _check_survey(group, state.monitors, frame)
     group.is_changed = False
 
 

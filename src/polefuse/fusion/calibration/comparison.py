@@ -31,6 +31,7 @@ from polefuse.fusion.calibration.knock_review import check_silence, review_membe
 from polefuse.fusion.calibration.knocks import STORM_RETENTION, run_trials
 from polefuse.fusion.calibration.least_squares import pool_biases, refine_estimate
 from polefuse.fusion.calibration.matching import list_rows, match_sightings, project_sightings
+from polefuse.fusion.calibration.neighbour_surveys import check_neighbours
 from polefuse.fusion.calibration.noise import update_noise
 from polefuse.fusion.calibration.other_traffic import check_traffic
 from polefuse.fusion.calibration.sighting_log import log_sightings
@@ -157,6 +158,8 @@ def observe_groups(
         ) % group.period == 0 or was_dormant > group.is_dormant
         for row in rows[: group.member_count]:
             collect_sightings(state, group, row, workspace, coverage, is_due)
+            if is_due:
+                check_neighbours(state.groups, workspace, row, frame)
         for member in range(group.member_count):
             pole, monitor = poles[rows[member]], state.monitors[rows[member]]
             if monitor.is_faulty and monitor.knock.any():

@@ -108,7 +108,7 @@ class SectorCalibration:
         self._state.monitors["axis"] = np.exp(1j * layout.pole_heading_rad)
         self._state.sector["detection_rate"] = INITIAL_DETECTION_RATE
         self._reference = create_reference(self._state)
-        self._codec = SnapshotCodec(self._state, layout, members)
+        self._codec = SnapshotCodec(self._state, layout, members, poles)
         self._faults, self._fault_revision = b"", 0
         self._pose_errors, self._pose_revision = np.zeros(0), -1
         # A cycle would keep a replaced Workspace until the next full garbage collection.

@@ -6,6 +6,8 @@ which a new owner can also learn again.
 """
 
 import hashlib
+import operator
+from collections.abc import Iterable
 from typing import Final
 
 import msgspec
@@ -31,7 +33,7 @@ from polefuse.fusion.calibration.state import (
     WEDGE_COUNT,
     CalibrationState,
 )
-from polefuse.fusion.poles import BEARING_BIN_COUNT
+from polefuse.fusion.poles import BEARING_BIN_COUNT, OFFSET_FIELDS, OFFSET_VOTER_COUNT, POLE_DTYPE
 from polefuse.fusion.slots import RecordArray
 
 _FULL_EVIDENCE: Final = 10.0  # the next comparison lowers it to the maximum of each test
@@ -85,6 +87,11 @@ _REVIEW_DTYPES: Final = _REVIEW_DTYPE, _ALTERNATIVE_DTYPE
 _TURN_DTYPE: Final = np.dtype(
     [("key", "<u8"), ("turn_sums", "<f2", (WEDGE_COUNT, SENSOR_BIN_COUNT))]
 )
+# Only for the disputed poles. The key covers all surveys within _NEIGHBOUR_RADIUS_M.
+_OFFSET_DTYPE: Final = np.dtype(
+    [("key", "<u8"), *((name, POLE_DTYPE[name]) for name in OFFSET_FIELDS)]
+).newbyteorder("<")
+_NEIGHBOUR_RADIUS_M: Final = 350.0
 
 
 class _Faults(msgspec.Struct, frozen=True, array_like=True):
@@ -94,7 +101,7 @@ class _Faults(msgspec.Struct, frozen=True, array_like=True):
 
 
 _FAULT_DECODER: Final = msgspec.msgpack.Decoder(_Faults)
-_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes, bytes])
+_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, bytes, bytes, bytes, bytes])
 
 
 def join_faults(records: bytes, *reviews: bytes) -> bytes:
@@ -102,7 +109,7 @@ def join_faults(records: bytes, *reviews: bytes) -> bytes:
     return records and msgspec.msgpack.encode(_Faults(records, *reviews))
 
 
-def hash_rows(rows: NDArray[np.generic], dtype: str) -> NDArray[np.unsignedinteger]:
+def hash_rows(rows: Iterable[NDArray[np.generic]], dtype: str) -> NDArray[np.unsignedinteger]:
     """Return a digest of each row, as an integer of dtype."""
     size = np.dtype(dtype).itemsize
     digests = (hashlib.blake2b(row.tobytes(), digest_size=size).digest() for row in rows)
@@ -120,6 +127,15 @@ def match_records(
     records = records[source_rows]
     is_finite = all(np.isfinite(records[name]).all() for name in dtype.names or ())
     return (rows, records) if is_finite else None
+
+
+def _hash_neighbourhoods(layout: SectorLayout) -> NDArray[np.unsignedinteger]:
+    """Return by intersection a digest of the poses of all poles near it."""
+    offsets_m = layout.pole_xy_m - layout.intersection_xy_m[:, None]
+    is_near = np.linalg.norm(offsets_m, axis=2) < _NEIGHBOUR_RADIUS_M
+    headings_rad = np.broadcast_to(layout.pole_heading_rad[:, None], (*is_near.shape, 1))
+    poses = np.rint(np.dstack([10 * offsets_m, 1000 * headings_rad])).astype(np.int64)
+    return hash_rows(map(operator.getitem, poses, is_near), "<u8")
 
 
 def _settle_groups(groups: RecordArray, rows: NDArray[np.int64]) -> None:
@@ -142,7 +158,11 @@ class SnapshotCodec:
     """
 
     def __init__(
-        self, state: CalibrationState, layout: SectorLayout, members: NDArray[np.int64]
+        self,
+        state: CalibrationState,
+        layout: SectorLayout,
+        members: NDArray[np.int64],
+        poles: RecordArray,
     ) -> None:
         self._state, self._group_rows, self._members = state, layout.pole_intersection_rows, members
         offsets_m = layout.pole_xy_m - layout.intersection_xy_m[self._group_rows]
@@ -155,6 +175,8 @@ class SnapshotCodec:
         member_keys = np.zeros((layout.intersection_count, MAX_MEMBERS), "<u8")
         member_keys[self._group_rows, members] = self._keys
         self._group_keys = hash_rows(member_keys, "<u4")[self._group_rows]
+        self._poles = poles
+        self._offset_keys = self._keys ^ _hash_neighbourhoods(layout)[self._group_rows]
         self._pairs = state.groups["pairs"].reshape(-1, MAX_MEMBERS, MAX_MEMBERS)
 
     def pack_faults(self) -> bytes:
@@ -176,7 +198,8 @@ class SnapshotCodec:
             records[name] = state.monitors[name]
         has_paths = self._find_lone_poles(slice(None)) & (state.reviews["point_count"] > 0)
         reviews = self._pack_reviews(np.flatnonzero(has_paths | records["knock"].any(axis=1)))
-        return msgspec.msgpack.encode((records.tobytes(), self._pack_turns(), *reviews))
+        parts = records.tobytes(), self._pack_turns(), self._pack_offsets(), *reviews
+        return msgspec.msgpack.encode(parts)
 
     def restore_faults(self, content: bytes) -> list[int]:
         """Replace all faults by those of pack_faults. Return the rows of the changed groups."""
@@ -208,7 +231,7 @@ class SnapshotCodec:
     def restore_state(self, snapshot: bytes) -> list[int]:
         """Adopt the records of pack_state that apply. Return the rows of the changed groups."""
         try:
-            content, turns, *reviews = _SNAPSHOT_DECODER.decode(snapshot)
+            content, turns, offsets, *reviews = _SNAPSHOT_DECODER.decode(snapshot)
         except msgspec.DecodeError:
             return []
         decoded = match_records(content, _SNAPSHOT_DTYPE, self._keys)
@@ -223,6 +246,7 @@ class SnapshotCodec:
             state.monitors[name][rows] = records[name]
         self._restore_records(rows, records)
         self._restore_turns(rows, turns)
+        self._restore_offsets(offsets)
         self._restore_reviews(*reviews)
         group_rows = self._restart_groups(rows)
         is_sound = np.zeros(len(self._keys), np.bool_)
@@ -258,6 +282,24 @@ class SnapshotCodec:
                 rows, records = decoded
                 for name in (dtype.names or ())[1:]:
                     self._state.reviews[name][rows] = records[name]
+
+    def _pack_offsets(self) -> bytes:
+        rows = np.flatnonzero(self._poles["is_disputed"])
+        records = np.zeros(len(rows), _OFFSET_DTYPE)
+        records["key"] = self._offset_keys[rows]
+        for name in OFFSET_FIELDS if len(rows) else ():
+            records[name] = self._poles[name][rows]
+        return records.tobytes()
+
+    def _restore_offsets(self, content: bytes) -> None:
+        if (decoded := match_records(content, _OFFSET_DTYPE, self._offset_keys)) is None:
+            return
+        (rows, records), old_rows = decoded, np.flatnonzero(self._poles["is_disputed"])
+        counts = records["offset_voter_counts"]  # Kernels use them as unchecked indices.
+        records["offset_voter_counts"] = counts.clip(0, OFFSET_VOTER_COUNT)
+        for name in OFFSET_FIELDS if len(rows) + len(old_rows) else ():
+            self._poles[name][old_rows] = 0
+            self._poles[name][rows] = records[name]
 
     def _pack_turns(self) -> bytes:
         rows = np.flatnonzero(self._state.monitors["has_turned_sensor"])

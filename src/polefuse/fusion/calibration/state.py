@@ -250,6 +250,7 @@ GROUP_DTYPE: Final = np.dtype(
         *((name, np.int64) for name in ("resume_frame", "alert_end_frame")),
         ("period", np.int64),  # the frames between those in which all its uploads are used
         ("is_dormant", np.bool_),  # see comparison.py
+        ("dispute_end_frame", np.int64),  # see neighbour_surveys.py
         ("survey_status", np.uint8),
         ("is_changed", np.bool_),  # since its estimates were applied
         *((name, np.bool_) for name in ("needs_assessment", "needs_search")),
