@@ -1,5 +1,9 @@
 # One turned sensor of a pole without partners misplaced road users without a flag
 
+**Only the test of a knocked pole remains, so the case without a knock is open.** The search for a turn made healthy poles doubtful, as a tester model showed on real processes.
+People who walk to the pole's corner are turned copies of each other, and so are the branches of a fork that get 30 s of green in turn. Our 50 healthy lone poles had had neither, and none was named.
+The search is in `experiments/turned_paths_and_other_traffic.patch`, and the figures below include it. The remaining test ignores road users under 3 m/s.
+
 **Found** by a model in layout 5047, where a camera's turn was corrected as a knock of the whole pole. That was the rarer case: in 31 of 36 new scenes there was no knock, and nothing was reported at all.
 
 **Cause.** Only other poles could vote on a single sensor. A lone pole recorded the paths of its road users, but used them only to choose between two poses for the whole pole.

@@ -1,5 +1,8 @@
 # A pole that reported other traffic stayed fused, and could count as verified
 
+**The fix below was undone, and the bug is open.** A tester model showed that a queue of trucks between two lanes hides each side from the other, which raises both sums and excluded a healthy pole for 23 s.
+Our scenes had no such occluder. The rule would need to know which sight lines are blocked. `experiments/turned_paths_and_other_traffic.patch` keeps it.
+
 **Found** by a model, [while rerunning earlier rows](calibration-rows.md#why-other-traffic-is-not-found). Of seeds 100 to 107, one was excluded at 60 s.
 
 **Cause.** The test for an inconsistent pole counts misses, and every match erases them. Queues under one signal timing match. Partial uploads also discount each miss, and a verification never ended.
@@ -13,6 +16,6 @@ The test world starts most lanes with identical vehicles, so about half of these
 **What it harmed at first.** After all cameras failed, the radars watched different lanes, but their poles' old paths still covered all of them, so four healthy poles became doubtful.
 Paths now count for 40 s and not for a partly blind pole, and a miss off the paths lowers the sum.
 
-**Tests.** `tests/fusion/calibration/test_other_traffic.py`.
+**Test.** `other_traffic` is expected to fail.
 
 **Cost.** One more pass over the sightings per comparison. Snapshots carry the sums, but plans do not, so after a restart of all replicas the pole can be fused until it is found again.

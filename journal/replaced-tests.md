@@ -385,8 +385,8 @@ The frozen cameras' is `test_encoded_frozen_picture_is_found_within_10_s`.
 
 ## Lone poles and other traffic
 
-- `half_of_a_lone_pole` moved unchanged to `fusion/calibration/test_lone_poles.py`.
-- `other_traffic` moved to `fusion/calibration/test_other_traffic.py`. It now needs the exclusion at 60 s instead of at any time before, and none of another pole.
+- `half_of_a_lone_pole` and `other_traffic` are expected failures again, with their old assertions. The other tests of their two withdrawn rules were removed with those rules.
+- The large case of `neighbours_survey`, which is still expected to fail, has six more seeds.
 Its second pass found that our cases of a person before a minibus had come to need the pedestrian only 2.5 s after the stop. They now need it throughout the arrival, and at 0.3 m of noise.
 
 Another tester model compared the 16 files that changed from 7306e006 to ee86ac6c, and found one case weaker. In `test_observed_ground.py`, the failed corner that still counts as observed begins 16 m from the legs instead of 12 m. The earlier case is the expected failure `fault_beside_buildings`.

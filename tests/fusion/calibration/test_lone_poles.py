@@ -18,27 +18,12 @@ from tests.support.fusion.turned_sensors import (
 )
 
 
-def test_turned_half_of_a_lone_pole_is_flagged_or_corrected():
-    site = TwoSensorSite(1, HALVES, 1)
-    site.run_until(site.convert_time(25))
-    site.turns_deg["left"] = 10
-    site.run_until(site.convert_time(50))
-    counts = site.count_errors(70)
-    assert counts["flagged"] > 190 or counts["missed"] < 0.01 * counts["road_user"]
-
-
-@pytest.mark.parametrize(
-    ("seed", "names", "turn_deg", "is_knocked"),
-    [(200, HALVES, -10, False), (204, HALVES, -10, True), (202, CAMERA_AND_RADAR, 20, False)],
-)
-def test_lone_pole_is_doubtful_until_its_turned_sensor_is_repaired(
-    seed, names, turn_deg, is_knocked
-):
-    site = TwoSensorSite(seed, names, 1)
+def test_knocked_lone_pole_is_doubtful_until_its_turned_sensor_is_repaired():
+    site = TwoSensorSite(204, HALVES, 1)
     assert_no_faults(site, 40)
-    site.turns_deg[names[0]] = turn_deg
+    site.turns_deg["left"] = -10
     site.run_until(site.convert_time(62))
-    assert site.get_fusion().pole_health.is_knocked[0] == is_knocked
+    assert site.get_fusion().pole_health.is_knocked[0]
     restart_all_replicas(site)
     assert all(health.is_doubtful[0] for health in watch_site(site, 80))
     del site.replicas[site.owner_node]
@@ -55,11 +40,11 @@ def test_parallel_lanes_of_a_noisy_lone_pole_raise_no_doubt(seed):
 
 
 def test_fork_that_resembles_a_turned_road_raises_no_doubt():
-    """The second road is the first one, turned by 12° about the pole, and is used from 30 s."""
+    """The second road is the first one, turned by 12° about the pole. Each has 30 s of green."""
     pole_m, path_m = 11 + 11j, np.arange(0, 70, 10 * STEP_S) + 2j
     users = []
-    for index, start_s in enumerate(range(0, 90, 4)):
-        turn = cmath.rect(1, math.radians(-12) * (start_s > 30 and index % 2))
+    for start_s in range(0, 90, 4):
+        turn = cmath.rect(1, math.radians(-12) * (start_s // 30 % 2))
         positions_m = pole_m + (path_m - pole_m) * turn
         users.append(RoadUser(CAR, turn, round(start_s / STEP_S), positions_m.tolist()))
     assert_no_faults(DetectionSite(Case(pole_count=1), [users]), 90)

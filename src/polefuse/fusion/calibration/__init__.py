@@ -41,8 +41,8 @@ In each frame:
 - Review a knock. Module: `knock_review`. Without a partner, a knocked pole's sightings are tested
   against the paths of its road users from before the knock. It is doubtful after a silence of 6 s
   until they confirm the knock, and the knock ends once they fit the accepted pose instead.
-- Test a lone pole's sensors. Module: `turned_paths`, `paths`. It is doubtful while some of its road
-  users are on those paths only under another pose: the accepted one, or one turned by 3.5 to 45°.
+- Test a knocked pole's sensors. Module: `turned_paths`, `paths`. It is also doubtful while some of
+  its vehicles are on those paths only under the accepted pose.
 - Ask witnesses. Module: `witnesses`. The other poles' newest sightings confirm or refute a jump.
   They also readmit an excluded pole that fits its accepted values again.
 - Compare. Module: `comparison`, `matching`, `agreement`. All sightings of an intersection are
@@ -56,8 +56,6 @@ In each frame:
 - Test single sensors. Module: `turned_sensors`, `voters`. A pole is also excluded as inconsistent
   if, in some directions, it reports most of its partners' road users turned by one angle, or late
   by one lag of up to 0.75 s.
-- Compare the lanes. Module: `other_traffic`. A pole is also excluded if it and the others lack each
-  other's moving road users, about three vehicles each, on paths that both use.
 - Check the neighbours. Module: `neighbour_surveys`. A large offset from the next intersection's
   survey makes the results of both `unverified`.
 - Learn the view. Module: `field_of_view`. Detections and misses by bearing tell the filter where a
@@ -132,8 +130,7 @@ Limits
   It then becomes a proposal, if other poles see the same road users.
 - One sensor of a pole that turns by about 5° or less may stay unnamed, since the correction of the
   whole pole divides the error between its sensors.
-- A lone pole's paths show a change, but not which pose is right. If a sensor was turned while they
-  were recorded, its repair makes the pole doubtful until its survey changes.
+- One turned sensor of a pole without partners is found only if its turn was taken for a knock.
 - The test for a knock is statistical. Only an inertial sensor on the pole would make it independent
   of traffic.
 - Published ellipses are lengthened along the velocity for an unobserved latency of up to about 150

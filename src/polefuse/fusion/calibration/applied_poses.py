@@ -177,7 +177,7 @@ def _check_survey(group: Record, monitors: RecordArray, frame: int) -> None:
                 partner_count += 1
                 concordant_count += distance_m <= MAX_CORRECTION_M
         monitor.is_discordant = partner_count > 0 and concordant_count == 0
-        if monitor.is_faulty or monitor.is_unshared or not concordant_count:
+        if monitor.is_faulty or not concordant_count:
             group.survey_status = _UNVERIFIED
 
 

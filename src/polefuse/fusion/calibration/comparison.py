@@ -33,7 +33,6 @@ from polefuse.fusion.calibration.least_squares import pool_biases, refine_estima
 from polefuse.fusion.calibration.matching import list_rows, match_sightings, project_sightings
 from polefuse.fusion.calibration.neighbour_surveys import check_neighbours
 from polefuse.fusion.calibration.noise import update_noise
-from polefuse.fusion.calibration.other_traffic import check_traffic
 from polefuse.fusion.calibration.sighting_log import log_sightings
 from polefuse.fusion.calibration.state import CalibrationState
 from polefuse.fusion.calibration.turned_sensors import check_sensors
@@ -86,7 +85,6 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
             _expire_movement(group, member, elapsed_s)
     if check_sensors(state, group):
         group.alert_end_frame = frame + _SUSPECT_FRAMES
-    check_traffic(state, group, fused_mask)
     check_members(scene, group, state.sector[0], monitors, state.logs, fused_mask, elapsed_s)
     interval = frame - group.updated_frame
     is_converged = estimate.update_count >= CONVERGED_UPDATE_COUNT

@@ -125,8 +125,9 @@ def _count_misses(
             continue
         if is_unrelated and measure_speed(scene, row) > 0:
             velocity_m_s = complex(scene.vx_m_s[row], scene.vy_m_s[row]) * rotation
-            gain = (1 - match) * is_on_path(points, offset_m, velocity_m_s, 0.0, True)
-            gain -= _OFF_PATH_SHARE + match
+            gain = (
+                (1 - match) * is_on_path(points, offset_m, velocity_m_s) - _OFF_PATH_SHARE - match
+            )
             evidence = monitor.path_evidence + gain * elapsed_s
             monitor.path_evidence = min(max(evidence, 0.0), 2 * _PATH_EVIDENCE)
         index = find_bearing_bin(offset_m.real, offset_m.imag)
@@ -167,8 +168,7 @@ def _update_consistency(
         evidence = monitor.miss_evidence[index] * remaining / (total + 1e-6)
         monitor.miss_evidence[index] = evidence * (evidence > 1e-4)
     threshold = _RECOVERED_EVIDENCE if monitor.is_inconsistent else _INCONSISTENT_EVIDENCE
-    has_other_fault = monitor.has_turned_sensor or monitor.has_other_traffic
-    monitor.is_inconsistent = remaining > threshold or has_other_fault
+    monitor.is_inconsistent = remaining > threshold or monitor.has_turned_sensor
 
 
 @kernel

@@ -18,7 +18,6 @@ from polefuse.fusion.calibration.turned_paths import (
     compare_paths,
     exchange_poses,
     get_direction,
-    propose_alternative,
     remove_alternative,
     update_doubt,
 )
@@ -72,7 +71,7 @@ def _has_partner(state: CalibrationState, group: Record, member: int) -> bool:
 
 @kernel
 def _record_paths(state: CalibrationState, group: Record, member: int) -> None:
-    """Add the sightings that are on no path, in place of the oldest points, and test for a turn."""
+    """Record the sightings that are on no path, and test a knock that has ended."""
     scene, review = state.scene[0], state.reviews[group.pole_rows[member]]
     for row in range(scene.starts[member], scene.starts[member + 1]):
         if not _is_moving_user(state, group, row):
@@ -84,8 +83,6 @@ def _record_paths(state: CalibrationState, group: Record, member: int) -> None:
             applied, other = find_path(review, position_m, direction, 0.0), NO_PATH
         if applied == NO_PATH and not review.has_turned_paths:
             add_point(review, position_m, direction, scene.frame, other == SAME_PATH)
-            if other != SAME_PATH:
-                propose_alternative(review, group, member)
     update_doubt(review)
 
 

@@ -4,7 +4,6 @@ Positions are relative to the centre of the intersection. A provisional point wa
 the pole's pose was in question, so it is no reference for the test of a turned sensor.
 """
 
-import cmath
 import math
 from typing import Final
 
@@ -22,8 +21,6 @@ _SIMILAR_COSINE: Final = 0.95
 _TOLERANCE_RAD: Final = math.radians(4.0)  # of the direction of a road user on the same path
 _TOLERANCE_SHARE: Final = 0.5  # of a turn, so that a parallel lane does not fit it
 _POINT_FRAME_MODULUS: Final = 2**16
-_MIN_TURN_RAD, _MAX_TURN_RAD = math.radians(3.5), math.radians(45.0)
-_RECENT_POINT_COUNT: Final = 24
 
 
 @internal_kernel
@@ -96,54 +93,3 @@ def resolve_provisional_points(review: Record, are_kept: bool) -> None:
         if review.is_provisional[index] and not are_kept:
             review.cosine_percent[index] = review.sine_percent[index] = 0
         review.is_provisional[index] = False
-
-
-@internal_kernel
-def get_recent_index(review: Record, age: int) -> int:
-    """Return the index of the point that has age newer ones."""
-    return int((review.point_count - 1 - age) % MAX_PATH_POINTS)
-
-
-@kernel
-def _find_turned_points(review: Record, origin_m: complex, turn_rad: float) -> tuple[int, int]:
-    """Return the number of recent points that turn_rad puts on older paths, and a mask by age."""
-    rotation, total = cmath.rect(1.0, turn_rad), min(review.point_count, MAX_PATH_POINTS)
-    count, mask, min_cosine = 0, 0, compute_min_cosine(turn_rad)
-    for age in range(min(total, _RECENT_POINT_COUNT)):
-        position_m, direction = get_point(review, get_recent_index(review, age))
-        position_m, direction = origin_m + (position_m - origin_m) * rotation, direction * rotation
-        for older_age in range(age + 1, total):
-            index = get_recent_index(review, older_age)
-            is_same = _measure_cosine(review, index, position_m, direction) > min_cosine
-            if is_same and not review.is_provisional[index]:
-                count, mask = count + 1, mask | 1 << age
-                break
-    return count, mask
-
-
-@kernel
-def search_turn(review: Record, origin_m: complex) -> tuple[float, int, int]:
-    """Return the turn about origin_m that puts the newest point and most others on older paths.
-
-    The other values are those of _find_turned_points. A point's direction and its position must
-    each give that turn, which a new lane or a turning vehicle does only by chance.
-    """
-    position_m, direction = get_point(review, get_recent_index(review, 0))
-    best = 0.0, 0, 0
-    for age in range(1, min(review.point_count, MAX_PATH_POINTS)):
-        index = get_recent_index(review, age)
-        other_m, other_direction = get_point(review, index)
-        rotation = other_direction * direction.conjugate()
-        if rotation.real < math.cos(_MAX_TURN_RAD):
-            continue
-        # Both are relative to origin_m, along and across the other point's path.
-        turned_m = (position_m - origin_m) * direction.conjugate()
-        target_m = (other_m - origin_m) * other_direction.conjugate()
-        change_rad = (target_m.imag - turned_m.imag) / (turned_m.real + 1e-6)
-        is_near = abs(target_m.real - turned_m.real) < _PATH_LENGTH_M
-        if is_near and abs(change_rad) < _TOLERANCE_RAD:
-            turn_rad = cmath.phase(rotation) + change_rad
-            if abs(turn_rad) > _MIN_TURN_RAD:
-                count, mask = _find_turned_points(review, origin_m, turn_rad)
-                best = (turn_rad, count, mask) if count > best[1] else best
-    return best

@@ -37,24 +37,11 @@ def log_sightings(state: CalibrationState, group: Record, frame: int) -> None:
 
 
 @internal_kernel
-def is_on_path(
-    points: RecordArray,
-    position_m: complex,
-    velocity_m_s: complex,
-    start_s: float,
-    needs_direction: bool,
-) -> bool:
-    """Return whether a point after start_s is near position_m, with the direction of velocity_m_s.
-
-    Without needs_direction, a point that has no velocity fits too.
-    """
+def is_on_path(points: RecordArray, position_m: complex, velocity_m_s: complex) -> bool:
+    """Return whether one of points is near position_m, and has the direction of velocity_m_s."""
     for point in points:
-        if (
-            measure_square(point.position_m - position_m) < _PATH_RADIUS_M**2
-            and point.time_s > start_s
-        ):
+        if measure_square(point.position_m - position_m) < _PATH_RADIUS_M**2 and point.has_velocity:
             product = point.velocity_m_s * velocity_m_s.conjugate()
-            is_alike = product.real > _PATH_COSINE * measure_length(product)
-            if is_alike if point.has_velocity else not needs_direction:
+            if product.real > _PATH_COSINE * measure_length(product):
                 return True
     return False

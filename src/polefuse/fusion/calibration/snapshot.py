@@ -49,8 +49,6 @@ _FINE_FIELDS: Final = [
     ("seen_ranges_m", "<f2", (CATEGORY_COUNT, BEARING_BIN_COUNT)),
     *((name, "<f2", ()) for name in ("log_variance", "variance_information")),
     ("standstill_evidence", "<f2", ()),
-    ("traffic_evidence", "<f2", 2),
-    *((name, "?", ()) for name in ("has_other_traffic", "is_unshared")),
 ]
 _FAULT_DTYPE: Final = np.dtype(
     [
@@ -350,8 +348,6 @@ class SnapshotCodec:
     def _clear_faults(self, rows: NDArray[np.int64], keeps_knock: bool = False) -> None:
         groups, monitors = self._state.groups, self._state.monitors
         for name in (*FAULT_FLAGS, "miss_evidence", "standstill_evidence"):
-            monitors[name][rows] = 0
-        for name in ("traffic_evidence", "has_other_traffic", "is_unshared"):
             monitors[name][rows] = 0
         monitors["knock"][rows] *= keeps_knock
         self._clear_turns(rows)

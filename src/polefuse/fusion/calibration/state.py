@@ -189,9 +189,6 @@ MONITOR_DTYPE: Final = np.dtype(
         *((name, np.bool_) for name in (*FAULT_FLAGS, "is_excluded", "is_faulty")),
         ("is_discordant", np.bool_),  # see applied_poses._check_survey
         ("has_turned_sensor", np.bool_),  # or a late one; see turned_sensors.py
-        # See other_traffic.py. The other poles lack the road users of one that is_unshared.
-        *((name, np.bool_) for name in ("has_other_traffic", "is_unshared")),
-        ("traffic_evidence", np.float32, 2),
         ("turn_peaks", np.float32, WEDGE_COUNT),  # upper bounds of its turn_sums
         ("turn_evidence", np.float32),
         ("log_count", np.int64),  # of the points that were ever logged

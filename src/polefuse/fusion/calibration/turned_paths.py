@@ -1,10 +1,10 @@
-"""Finds a turned sensor of a pole without partners, from the paths of its earlier road users.
+"""Finds that only some sensors of a knocked pole without partners have turned.
 
-Such a pole has one alternative to its applied pose: the accepted pose while it is knocked, and
-otherwise a turn that puts its newest paths on older ones. A sighting that is on a path under only
-one of the two poses adds to that pose's evidence, in the wedge of bearings of the path. It refutes
-the other pose there, unless a second sensor reports the same road user under that pose. The pole
-is doubtful while the alternative has evidence, whatever the wedges of its other sensors show.
+Such a pole has one alternative to its applied pose: the accepted pose while it is knocked, and the
+knock for a while after that has ended. A vehicle that is on an earlier path under only one of the
+two poses adds to that pose's evidence, in the wedge of bearings of the path. It refutes the other
+pose there, unless a second sensor reports the same vehicle under that pose. The pole is doubtful
+while the alternative has evidence, whatever the wedges of its other sensors show.
 """
 
 import cmath
@@ -15,23 +15,21 @@ from polefuse.fusion.calibration.matching import (
     get_origin,
     get_position,
     measure_length,
+    measure_speed,
 )
 from polefuse.fusion.calibration.paths import (
     SAME_PATH,
     SIMILAR_PATH,
     compute_min_cosine,
     find_path,
-    get_point,
-    get_recent_index,
     resolve_provisional_points,
-    search_turn,
 )
 from polefuse.fusion.calibration.state import HEADING, POSE_COUNT, WEDGE_COUNT, X, Y
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
 
 _APPLIED, _ALTERNATIVE = range(2)  # the rows of review.wedge_evidence
-_MIN_TURNED_POINT_COUNT: Final = 4
+_MIN_SPEED_M_S: Final = 3.0  # Pedestrians keep no lanes.
 # Evidence is in independent sightings, of which a vehicle yields about six in one sensor's view.
 _REFUTATION_COST: Final = 2.0
 _MAX_WEDGE_EVIDENCE: Final = 6.0
@@ -95,7 +93,8 @@ def compare_paths(
     cosine = compute_min_cosine(cmath.phase(rotation))
     applied = find_path(review, position_m - group.centre_m, direction, cosine)
     other = find_path(review, other_m - group.centre_m, direction * rotation, cosine)
-    if (applied >= SIMILAR_PATH) != (other >= SIMILAR_PATH):
+    is_fast = measure_speed(scene, row) > _MIN_SPEED_M_S
+    if is_fast and (applied >= SIMILAR_PATH) != (other >= SIMILAR_PATH):
         pose, path_m = (_APPLIED, position_m) if applied > other else (_ALTERNATIVE, other_m)
         wedge = find_wedge(path_m - group.origins_m[member])
         evidence = review.wedge_evidence[pose, wedge] + weight * (max(applied, other) == SAME_PATH)
@@ -126,28 +125,6 @@ def remove_alternative(review: Record) -> None:
     resolve_provisional_points(review, True)
     review.point_count *= not review.has_turned_paths
     review.alternative[:], review.wedge_evidence[:], review.has_turned_paths = 0.0, 0.0, False
-
-
-@internal_kernel
-def propose_alternative(review: Record, group: Record, member: int) -> None:
-    """Take the turn that explains the newest points, if it has more evidence than the current."""
-    errors, priors = group.estimate.errors[member], group.priors[member]
-    origin_m = get_origin(group, group.estimate.errors, member) - group.centre_m
-    turn_rad, count, mask = search_turn(review, origin_m)
-    if count < max(_MIN_TURNED_POINT_COUNT, _sum_evidence(review) + 1):
-        return
-    remove_alternative(review)
-    for column in range(POSE_COUNT):
-        review.alternative[column] = errors[column] - priors[column]
-    review.alternative[HEADING] += turn_rad
-    age = 0
-    while mask >> age:
-        if mask >> age & 1:
-            index = get_recent_index(review, age)
-            path_m = (get_point(review, index)[0] - origin_m) * cmath.rect(1.0, turn_rad)
-            review.wedge_evidence[_ALTERNATIVE, find_wedge(path_m)] += 1
-            review.is_provisional[index] = True
-        age += 1
 
 
 @internal_kernel

@@ -199,9 +199,6 @@ def assess_group(group: Record, monitors: RecordArray) -> None:
     monitors["is_doubtful"][rows] |= (is_unexplained & (link_counts[:, None] <= link_counts)).any(
         axis=1
     )
-    # The poles report different road users in the same lanes, and no two of them agree.
-    if (~is_excluded).sum() > 1 and monitors["is_unshared"][rows[~is_excluded]].all():
-        monitors["is_doubtful"][rows[~is_excluded]] = True
     # A pole reports nothing, although the road users of a verified partner cross its view.
     is_empty = monitors["sighting_count"][rows] == 0
     monitors["is_doubtful"][rows] |= is_empty & (pairs["is_verified"] & is_contradicted).any(axis=0)
