@@ -521,6 +521,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 - [Bounded misses, and who is a witness](bounded-misses.md)
 - [The calibration problems K22 to K29, rerun](calibration-rows.md)
 - [CPU time and capacity with the rule of two proofs](capacity-after-two-proofs.md)
+- [The manual's contradictions, and the weaker promises about results](contradictions.md)
 - [What the observed area rests on](coverage-basis.md)
 - [The work that grows with datagrams, tokens and streams](datapath-cpu.md)
 - [Two processes with one node's identity](duplicate-nodes.md)
@@ -529,10 +530,13 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 - [Fusion: a profile by inlined function, with detections and without AVX-512](fusion-profile.md)
 - [Which ground does an image show?](hidden-ground.md)
 - [Which withdrawn promises no node can keep](indistinguishable-runs.md)
+- [The late results that had no test](late-results-on-real-servers.md)
 - [Where a large site breaks](limits-at-full-size.md)
 - [Map saves: conflicts, removals and outcomes](map-saves.md)
+- [Missed and false road users after the changes to association](missing-road-users-table.md)
 - [The core that handles the network](network-core.md)
 - [Keeping an overload on time](overload-control.md)
+- [More results in an overload](overload-results.md)
 - [The testers' reproductions after 0.4.0](reproductions-after-0.4.0.md)
 - [A restore takes its site from the data, and additions after it get fresh IDs](restore-from-data.md)
 - [One wrong sensor of a pole, and the end of a knock](single-sensors-and-repairs.md)
@@ -580,6 +584,8 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [conflict-rate-mixes-periods](bug-conflict-rate-mixes-periods.md),
 [counts-and-ranks](bug-counts-and-ranks.md),
 [crosswalks-and-buildings](bug-crosswalks-and-buildings.md),
+[cut-link-makes-distant-owner-late](bug-cut-link-makes-distant-owner-late.md),
+[cut-off-primary-saves-no-evidence](bug-cut-off-primary-saves-no-evidence.md),
 [deaf-primary-is-late](bug-deaf-primary-is-late.md),
 [deletion-stops-votes](bug-deletion-stops-votes.md),
 [dense-range-blinds-site](bug-dense-range-blinds-site.md),
@@ -592,6 +598,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [empty-shard-silent-pole](bug-empty-shard-silent-pole.md),
 [epoch-change-in-every-frame](bug-epoch-change-in-every-frame.md),
 [excluded-pole-sole-view](bug-excluded-pole-sole-view.md),
+[faulty-standby-preempts-distant-owner](bug-faulty-standby-preempts-distant-owner.md),
 [fitted-bundle-lost-precision](bug-fitted-bundle-lost-precision.md),
 [floor-gives-one-grant](bug-floor-gives-one-grant.md),
 [forgotten-pole-ids-reused](bug-forgotten-pole-ids-reused.md),
@@ -606,6 +613,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [last-result-lost](bug-last-result-lost.md),
 [locked-hole-stops-archiver](bug-locked-hole-stops-archiver.md),
 [lone-pole-knock-across-restarts](bug-lone-pole-knock-across-restarts.md),
+[lone-pole-turned-sensor](bug-lone-pole-turned-sensor.md),
 [long-detection-list](bug-long-detection-list.md),
 [long-vehicle-at-approach-end](bug-long-vehicle-at-approach-end.md),
 [long-wait-not-counted](bug-long-wait-not-counted.md),
@@ -623,15 +631,18 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [neighbours-lane-joined](bug-neighbours-lane-joined.md),
 [nested-map-blocks-map-api](bug-nested-map-blocks-map-api.md),
 [new-id-behind-a-bus](bug-new-id-behind-a-bus.md),
+[no-ballot-names-node-0](bug-no-ballot-names-node-0.md),
 [node-change-hides-later-settings](bug-node-change-hides-later-settings.md),
 [node-restart-forgets-declared-field](bug-node-restart-forgets-declared-field.md),
 [omit-unknown-hides-lost-frames](bug-omit-unknown-hides-lost-frames.md),
 [one-turned-sensor-stays-verified](bug-one-turned-sensor-stays-verified.md),
+[other-traffic-fused](bug-other-traffic-fused.md),
 [outage-abstains-lost](bug-outage-abstains-lost.md),
 [outdated-routes-filter-results](bug-outdated-routes-filter-results.md),
 [pages-lose-work](bug-pages-lose-work.md),
 [pages-misstate-their-content](bug-pages-misstate-their-content.md),
 [pause-counted-as-load](bug-pause-counted-as-load.md),
+[platoon-teaches-survey-offset](bug-platoon-teaches-survey-offset.md),
 [pole-change-on-the-frame-path](bug-pole-change-on-the-frame-path.md),
 [pole-clock-corrected-twice](bug-pole-clock-corrected-twice.md),
 [pole-declarations-overload-worker](bug-pole-declarations-overload-worker.md),
@@ -642,6 +653,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [read-from-one-disk](bug-read-from-one-disk.md),
 [record-writing-counted-as-lag](bug-record-writing-counted-as-lag.md),
 [refill-deletes-another-sector](bug-refill-deletes-another-sector.md),
+[refused-backlog-round-stops-takeovers](bug-refused-backlog-round-stops-takeovers.md),
 [refused-copy-reported-as-fork](bug-refused-copy-reported-as-fork.md),
 [removed-pole-observes-with-node-down](bug-removed-pole-observes-with-node-down.md),
 [removed-sensor-stays-observed](bug-removed-sensor-stays-observed.md),
@@ -664,6 +676,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [sole-witness-erased](bug-sole-witness-erased.md),
 [stale-nodes-vouch-for-each-other](bug-stale-nodes-vouch-for-each-other.md),
 [stale-phase](bug-stale-phase.md),
+[stale-slots-after-a-gap](bug-stale-slots-after-a-gap.md),
 [stale-status-after-a-change](bug-stale-status-after-a-change.md),
 [stretched-or-rotated-video](bug-stretched-or-rotated-video.md),
 [studies-misjudge-observation](bug-studies-misjudge-observation.md),
@@ -686,4 +699,6 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [wgs-84-names-refused](bug-wgs-84-names-refused.md),
 [wide-turns-count-zero](bug-wide-turns-count-zero.md),
 [without-after-replacement-fails](bug-without-after-replacement-fails.md),
-[worker-memory-grows](bug-worker-memory-grows.md)
+[worker-memory-grows](bug-worker-memory-grows.md),
+[worker-move-removes-fault-tolerance](bug-worker-move-removes-fault-tolerance.md),
+[zone-with-blind-stop-line](bug-zone-with-blind-stop-line.md)
