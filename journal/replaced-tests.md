@@ -390,3 +390,6 @@ The frozen cameras' is `test_encoded_frozen_picture_is_found_within_10_s`.
 Its second pass found that our cases of a person before a minibus had come to need the pedestrian only 2.5 s after the stop. They now need it throughout the arrival, and at 0.3 m of noise.
 
 Another tester model compared the 16 files that changed from 7306e006 to ee86ac6c, and found one case weaker. In `test_observed_ground.py`, the failed corner that still counts as observed begins 16 m from the legs instead of 12 m. The earlier case is the expected failure `fault_beside_buildings`.
+
+Two files left `known_issues/` after 92a1e520: `test_lost_proofs.py` (`only_the_third_disk`) and `test_weak_detections.py` (`weak_standing_car`). The first tester model found both tests moved with their assertions unchanged.
+No second reader has seen the test changes after ee86ac6c. Those remove the tests of the undone calibration rules, restore two expected failures, and add seeds.

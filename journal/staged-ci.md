@@ -32,3 +32,9 @@ Run `tests/fusion` whole, and search for a score's thresholds, before changing i
 | `test_forked_pole_keys.py` | Restored unchanged. |
 | The reasons within a pause of two nodes | The old form, `== {OUTAGE}`, fails since 0.4.0, where the primary that keeps running saves real results for up to 1 s. It now holds for the sectors of the paused primaries, and the others may have only results or `outage`. |
 | Bounds checks | They cover `tests/sector`, which has the parsers of uploads. |
+
+## A failure that a warm cache hid
+
+CI failed on 6971c326 while it compiled the kernels. A new `internal_kernel` called one that allocates, and Numba compiles a callee with its caller's setting unless it is already cached. Every checkout had it cached. It is now a `kernel`, and the runs on ee86ac6c and d2c92c42 followed.
+
+On c8e063e7, `make run` and `make test` passed from a fresh clone on two cores, in 66 s and 8.8 minutes. The kernels came from a shared cache, and ten tests skipped, probably for want of their servers.
