@@ -1,3 +1,3 @@
 """Budgeted multi-sensor feature fusion for signalized intersections."""
 
-__version__ = "0.4.0"
+__version__ = "0.4.1"
