@@ -243,6 +243,25 @@ def test_zone_calls_if_a_car_can_stand_where_nobody_has_been_seen(rectangles, is
     assert bank.get_group_bits(9)[GROUP] == is_called
 
 
+@pytest.mark.parametrize(
+    ("width_m", "rectangle", "is_called"),
+    [
+        (5.2, (0, -30, 2.5, -10), False),  # beside the centre of one wide lane
+        (5.2, (0, -18, 3, -10), True),
+        (5.2, (0, -13, 6, -10), True),
+        (7, (0, -30, 2.3, -10), True),  # the centre of one of two lanes
+    ],
+)
+def test_zone_of_one_lane_ignores_a_strip_beside_its_centre(width_m, rectangle, is_called):
+    bank = DetectorBank(ControllerSettings(0, "cabinet", "private"))
+    points_m = [(0, -30), (width_m, -30), (width_m, -10), (0, -10)]
+    bank.set_map(build_map([build_zone(points_m)]), 200)
+    area = UnobservedArea([rectangle], [], is_provisional=True)
+    for time_s in range(10):
+        bank.add_result(build_frame([], time_s, unobserved_area_m=area), START_S + time_s, time_s)
+    assert bank.get_group_bits(9)[GROUP] == is_called
+
+
 def test_pulses_stay_apart_on_a_slow_link():
     traffic = join_traffic(
         *(

@@ -26,6 +26,8 @@ GroupBits = dict[Group, int]
 _MIN_PROVISIONAL_SHARE: Final = 0.5
 # A smaller part counts if a car can stand in it. Learned coverage ends within half a lane of one.
 _CAR_WIDTH_M, _CAR_AREA_M2 = 2.2, 9.0
+# A narrower zone is one lane, in which a part must also be wide enough to reach the centre line.
+_MIN_TWO_LANE_WIDTH_M: Final = 5.9
 
 
 def _convert_zone(zone: Zone) -> DetectorZone:
@@ -217,6 +219,9 @@ def _is_unobserved(state: ZoneState, area: UnobservedArea, is_provisional: bool)
     if shares[0] * polygon.area < _CAR_AREA_M2:
         return False
     part = shapely.union_all([polygon & shapely.box(*rectangle) for rectangle in vehicles])
-    centres = part.buffer(-_CAR_WIDTH_M / 2, join_style="mitre")
-    pieces = shapely.get_parts(centres.buffer(_CAR_WIDTH_M / 2, join_style="mitre"))
+    half_width_m = shapely.maximum_inscribed_circle(polygon).length
+    is_one_lane = 2 * half_width_m < _MIN_TWO_LANE_WIDTH_M
+    radius_m = max(_CAR_WIDTH_M, half_width_m * is_one_lane) / 2
+    centres = part.buffer(-radius_m, join_style="mitre")
+    pieces = shapely.get_parts(centres.buffer(radius_m, join_style="mitre"))
     return bool((shapely.area(pieces) >= _CAR_AREA_M2).any())
