@@ -18,8 +18,7 @@ On real agents, the third missed nobody in the tester's scenes, and its seven sc
 
 A third tester found that a waiting rider became a pedestrian after a second without the bicycle's box, or 4 s behind a truck. They now part by distance instead of time, and a rider's track lasts 15 s.
 
-**Still open** (`row_of_parked`), as before all this: a person who walks behind a row of parked two-wheelers passes from one to the next, which looks like one that moves. We considered testing whether the first one's position is vacant.
-A radius that holds a parked one at 0.3 m of noise also holds the next cyclist of a file, so it needs tracks of the two-wheelers too. That is not built.
+A row of parked two-wheelers needed [a further fix](bug-parked-row-deletes-pedestrian.md).
 
 **Cost.** A person who is first seen in such a position is 1.2 s late. The driver of a long vehicle that has not moved since it came into view is a pedestrian, and so is such a rider whose feet are hidden.
 

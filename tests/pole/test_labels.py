@@ -160,6 +160,39 @@ def test_waiting_rider_stays_one_after_a_gap_in_the_detections(hidden_s, hidden_
     assert not counts[times_s >= 5 + hidden_s].any()
 
 
+def test_person_who_walks_behind_a_row_of_parked_motorcycles_is_kept():
+    def list_boxes(time_s):
+        person = build_box("person", 1.3 + 1j * min(1.4 * time_s - 4, 4))
+        return [*(build_box("motorcycle", 1j * index) for index in range(6)), person]
+
+    assert set(count_pedestrians(list_boxes, 10, 10, noise_m=0)[1]) == {1}
+
+
+@pytest.mark.parametrize("rate_hz", [2, 10, 30])
+def test_rider_who_parks_and_walks_along_a_row_becomes_a_pedestrian(rate_hz):
+    def list_boxes(time_s):
+        ridden_m, walked_m = -1j * max(4 - time_s, 0) ** 2, 1.3j * np.clip(time_s - 10, 0, 4)
+        row = [build_box("bicycle", 1j * index) for index in range(1, 7)]
+        person = build_box("person", 1.2 + 1.06 * ridden_m + walked_m)
+        return [*row, build_box("bicycle", ridden_m), person]
+
+    times_s, counts = count_pedestrians(list_boxes, rate_hz, 20)
+    assert not counts[(times_s > 3) & (times_s < 10)].any() and counts[times_s > 13].all()
+
+
+@pytest.mark.parametrize("is_other_parked", [False, True])
+def test_rider_whose_box_projects_onto_another_bicycle_is_no_pedestrian(is_other_parked):
+    def list_boxes(time_s):
+        position_m = 20 + 3j * (time_s - 5)
+        ridden_m = [position_m] if is_other_parked else [position_m, position_m + 1.1]
+        ridden_m = ridden_m if time_s > 3 else []
+        parked_m = [21.1 + 1j * index for index in range(-9, 9)] * is_other_parked
+        people = [build_box("person", 1.055 * item - 20) for item in ridden_m]
+        return [*(build_box("bicycle", item - 20) for item in ridden_m + parked_m), *people]
+
+    assert not count_pedestrians(list_boxes, 10)[1].any()
+
+
 def test_encoder_remembers_the_people_of_a_sensor():
     encoder = DetectionEncoder(load_bundle("detections"), 0)
     for index in range(20):

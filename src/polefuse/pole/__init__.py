@@ -74,11 +74,12 @@ stop allows: 11 cm at 10 Hz, or 1 m at 2 Hz.
   have `is_incomplete`.
 - A pedestrian whose centre lies on a vehicle or cyclist with a score of 0.5 or more is part of it.
   A pedestrian that scores over 0.2 higher than a car, truck or bus is kept.
-- Each `bicycle` or `motorcycle` takes the nearest `person` as its rider, within 0.7 m across the
+- Each `bicycle` or `motorcycle` takes at most one `person` as its rider, within 0.7 m across the
   line of sight and up to 8% of the range further away. A bicycle without a rider is a cyclist too,
   so mask out bicycle racks.
 - A person who is that far away, or beyond the shortest body of a class without `length_m`, is kept
   once they have been seen for 1.2 s, unless they have moved 2 m together with that vehicle.
+  Moving along a row of parked two-wheelers does not count.
 """
 
 from polefuse.pole.detections import DetectionEncoder

@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.optimize import linear_sum_assignment
 
 from polefuse.codec.detection_tokens import CLASS_SIZES_M, Detections
 from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN, TRUCK
@@ -30,6 +31,8 @@ _TWO_WHEELER_RADIUS_M: Final = 0.6
 # are across the line of sight, and along it as a share of the range.
 _MAX_RIDER_OFFSET_M: Final = 0.7
 _MAX_RIDER_RANGE_SHARE: Final = 0.08
+# Costs beside a pair's squared distance. A rider passes parked two-wheelers on one that is not.
+_PARKED_COST_M2, _UNPAIRED_COST_M2 = 1e3, 1e6
 # By class, the length that a body of unknown size surely covers. A pickup is a truck to a detector.
 _MIN_LENGTHS_M: Final = np.array([3.5, 5.0, 6.0, 1.8, 0.6])
 # A vehicle box with a score this far below a pedestrian's may itself be the false one.
@@ -116,20 +119,22 @@ def _mark_covered(
     return np.asarray(is_covered & is_credible)
 
 
-def _pair_riders(people: Detections, two_wheelers: Detections) -> NDArray[np.bool_]:
-    """Return [person, two-wheeler]: who may ride which. Each has at most the nearest person."""
+def _mark_possible_riders(people: Detections, two_wheelers: Detections) -> NDArray[np.bool_]:
+    """Return [person, two-wheeler]: whether a rider's box can project to where the person is."""
     positions_m = two_wheelers["position_m"]
     offsets_m = (people["position_m"][:, None] - positions_m) * np.exp(-1j * np.angle(positions_m))
     along_m = offsets_m.real - offsets_m.real.clip(0, _MAX_RIDER_RANGE_SHARE * np.abs(positions_m))
-    costs = np.where(
-        np.hypot(along_m, offsets_m.imag) < _MAX_RIDER_OFFSET_M, np.abs(offsets_m), math.inf
-    )
+    return np.asarray(np.hypot(along_m, offsets_m.imag) < _MAX_RIDER_OFFSET_M)
+
+
+def _pair_riders(is_possible: NDArray[np.bool_], costs: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Return [person, two-wheeler]: the most pairs of is_possible, with the least total cost.
+
+    Of two cyclists abreast, the nearer one's box can project onto the other's bicycle.
+    """
     is_rider = np.zeros(costs.shape, np.bool_)
-    while costs.min(initial=math.inf) < math.inf:
-        person, two_wheeler = np.unravel_index(costs.argmin(), costs.shape)
-        is_rider[person, two_wheeler] = True
-        costs[person], costs[:, two_wheeler] = math.inf, math.inf
-    return is_rider
+    is_rider[linear_sum_assignment(np.where(is_possible, costs, _UNPAIRED_COST_M2))] = True
+    return is_rider & is_possible
 
 
 def _mark_occupants(
@@ -145,14 +150,19 @@ def _mark_occupants(
     behind a parked two-wheeler, so history decides those.
     """
     offsets_m = people["position_m"][:, None] - vehicles["position_m"]
-    is_rider = np.zeros(offsets_m.shape, np.bool_)
-    is_rider[np.ix_(*may_ride)] = _pair_riders(people[may_ride[0]], vehicles[may_ride[1]])
+    is_possible = _mark_possible_riders(people, vehicles) & np.outer(*may_ride)
+    is_near = _mark_covered(people, vehicles, CLASS_SIZES_M[0])
+    is_parked = (is_possible | is_near).any(axis=0) & may_ride[1]
+    is_parked[is_parked] = history.mark_parked(vehicles["position_m"][is_parked])
+    is_rider = _pair_riders(is_possible, np.abs(offsets_m) ** 2 + _PARKED_COST_M2 * is_parked)
     is_certain = _mark_covered(people, vehicles, _MIN_LENGTHS_M)
     is_certain |= is_rider & (np.abs(offsets_m) < _MAX_RIDER_OFFSET_M)
-    rows, columns = np.nonzero(_mark_covered(people, vehicles, CLASS_SIZES_M[0]) | is_rider)
     vehicles_m = np.full(len(people), math.nan, np.complex128)
-    vehicles_m[rows] = vehicles["position_m"][columns]
-    is_walking = history.add_image(capture_ns, people["position_m"], vehicles_m)
+    is_at_parked = np.zeros(len(people), np.bool_)
+    for is_selected in (is_parked, ~is_parked):  # The later one takes precedence.
+        rows, columns = np.nonzero((is_near | is_rider) & is_selected)
+        vehicles_m[rows], is_at_parked[rows] = vehicles["position_m"][columns], is_parked[columns]
+    is_walking = history.add_image(capture_ns, people["position_m"], vehicles_m, is_at_parked)
     return np.asarray(is_certain.any(axis=1) | np.isfinite(vehicles_m) & ~is_walking)
 
 
@@ -178,8 +188,9 @@ def select_road_users(
     is_likely_missing, is_likely = is_likely & is_missing, is_likely & is_kept
     is_pedestrian = is_kept & (boxes["class_index"] == PEDESTRIAN)
     is_vehicle = is_kept & is_likely & ~is_pedestrian
+    is_two_wheeler = _mark_role(labels, Role.BICYCLE, Role.MOTORCYCLE)
+    history.add_two_wheelers(capture_ns, boxes["position_m"][is_two_wheeler])
     if is_pedestrian.any():
-        is_two_wheeler = _mark_role(labels, Role.BICYCLE, Role.MOTORCYCLE)
         may_ride = _mark_role(labels, Role.PERSON)[is_pedestrian], is_two_wheeler[is_vehicle]
         is_kept[is_pedestrian] = ~_mark_occupants(
             boxes[is_pedestrian], boxes[is_vehicle], may_ride, capture_ns, history
