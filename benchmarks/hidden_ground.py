@@ -4,7 +4,7 @@ python -m benchmarks.hidden_ground vtest.avi
 
 Each scene shows its snapshot's view for 3 s, and then a changed one for 3 s, as H.264 with random
 noise and quality. A cover counts as found if 80% of it is withdrawn. Any other change should
-withdraw nothing.
+withdraw nothing. The counts in parentheses are for an agent that starts after the change.
 """
 
 import argparse
@@ -23,9 +23,11 @@ WIDTH, HEIGHT, HORIZON = 640, 360, 90
 RATE_HZ, PHASE_IMAGE_COUNT = 2, 6
 BACKGROUNDS = ("video", "marked asphalt", "plain asphalt", "marked smooth", "plain smooth")
 COVERS = ("plain cover", "textured cover", "grey mask in the snapshot", "new grey mask")
+COVERS += ("textured cover and shift",)
 OTHERS = (
     *("no change", "dusk", "new shadow", "new dapples", "moved dapples", "vanished shadow"),
     *("new shadow and other cars", "headlights", "sway"),
+    *("new shadow and sway", "new shadow and shift"),
 )
 # Its field of view is the hidden cells.
 GROUND = SimpleNamespace(sample_image=lambda cells: cells.repeat(4), compute_field_of_view=np.copy)
@@ -112,8 +114,10 @@ def change_images(random, images, change):
     elif change == "headlights":
         gains = 1 + random.uniform(1, 4) * draw_ellipse(random, 25) * random.uniform(0.5, 1, 3)
         early[1:], late = [0.4 * item for item in early[1:]], [0.4 * gains * item for item in late]
-    elif change == "sway":
+    if change.endswith(("sway", "shift")):
         matrix = cv2.getRotationMatrix2D(random.uniform(0, 360, 2), random.uniform(-0.4, 0.4), 1)
+        if "shift" in change:
+            matrix = np.column_stack([np.eye(2), random.uniform(-2.5, 2.5, 2)])
         options = {"borderMode": cv2.BORDER_REFLECT}
         late = [cv2.warpAffine(item, matrix, (WIDTH, HEIGHT), **options) for item in late]
     if change.startswith(("moved", "vanished")):
@@ -157,9 +161,9 @@ def build_scene(video_path, background, change, seed):
     return images, boxes, is_hidden
 
 
-def is_withdrawn(images, boxes, is_hidden):
+def is_withdrawn(images, boxes, is_hidden, first_index):
     monitor = VisibilityMonitor(images[0], boxes[0], GROUND)
-    for index in range(1, len(images)):
+    for index in range(first_index, len(images)):
         if not monitor.add_image(images[index], boxes[index], index / RATE_HZ):
             return True
     cells = monitor.field_of_view_m.astype(np.uint8)
@@ -169,7 +173,9 @@ def is_withdrawn(images, boxes, is_hidden):
 
 def count_withdrawals(video_path, seeds, change, background):
     cv2.setNumThreads(1)
-    return sum(is_withdrawn(*build_scene(video_path, background, change, item)) for item in seeds)
+    scenes = (build_scene(video_path, background, change, item) for item in seeds)
+    rows = [[is_withdrawn(*item, index) for index in (1, 1 + PHASE_IMAGE_COUNT)] for item in scenes]
+    return "{} ({})".format(*np.sum(rows, axis=0))
 
 
 def main():
@@ -184,7 +190,7 @@ def main():
             task = functools.partial(
                 count_withdrawals, arguments.video, range(*arguments.seeds), change
             )
-            print("|", " | ".join([change, *map(str, executor.map(task, BACKGROUNDS))]), "|")
+            print("|", " | ".join([change, *executor.map(task, BACKGROUNDS)]), "|")
 
 
 if __name__ == "__main__":

@@ -66,6 +66,23 @@ def test_light_on_a_road_without_markings_leaves_it_observed(tmp_path, gains):
     assert list_declared_sides(camera) == [LEFT_M, RIGHT_M]
 
 
+def test_textured_cover_that_precedes_the_start_is_withdrawn_until_it_leaves(tmp_path):
+    camera = build_camera(tmp_path, road := draw_road())
+    show_images(camera, 20 * [fill_cover(road, (60, 120, 40) + 8 * draw_grain(1, 12))])
+    assert list_declared_sides(camera) == [RIGHT_M]
+    show_images(camera, 30 * [road], start_s=60)
+    assert list_declared_sides(camera) == [LEFT_M, RIGHT_M]
+
+
+@pytest.mark.parametrize("earlier_count", [0, 4])
+@pytest.mark.parametrize("shift_px", [(0, 0), (0, 2), (2, 0)])
+def test_shadow_in_a_swaying_view_leaves_the_road_observed(tmp_path, shift_px, earlier_count):
+    camera = build_camera(tmp_path, road := draw_road())
+    shaded = np.roll(fill_cover(road, 0.55 * road), shift_px, axis=(0, 1))
+    show_images(camera, earlier_count * [road] + 8 * [shaded])
+    assert list_declared_sides(camera) == [LEFT_M, RIGHT_M]
+
+
 def test_road_user_that_is_detected_there_refutes_a_cover(tmp_path):
     camera = build_camera(tmp_path, road := draw_road())
     repaved = fill_cover(road, 50 + draw_grain(1))

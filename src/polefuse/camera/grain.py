@@ -14,6 +14,7 @@ _Values = NDArray[np.float32]
 
 _CELL_SIZE_PX: Final = 10
 _MAX_GRAIN_LEVEL: Final = 1.0  # Clipping keeps a shadow's edges from outweighing the grain.
+_MAX_SHIFT_PX: Final = 4  # of a swaying pole, at _CELL_SIZE_PX; a larger estimate is noise
 # A cell has grain if its usual correlation with the snapshot reaches this.
 _MIN_USUAL_CORRELATION: Final = 0.25
 _MAX_KEPT_SHARE: Final = 0.25  # of the usual correlation, under a cover
@@ -27,18 +28,22 @@ _NEIGHBOURHOOD: Final = np.ones((3, 3), np.uint8)
 
 
 class GrainMonitor:
-    """Needs the images of one camera, in order. grid_size has the columns and the rows of cells.
+    """Needs the images of one camera, in order. is_occupied marks the snapshot's road users.
 
     A cover is an area that has suddenly changed its colour or its level, and lost its grain.
+    The first image is compared with the snapshot, since a cover can precede it.
     """
 
-    def __init__(self, snapshot: Image, grid_size: tuple[int, int]) -> None:
-        self._grid_size, self._time_s = grid_size, -math.inf
+    def __init__(self, snapshot: Image, is_occupied: _Cells) -> None:
+        rows, columns = is_occupied.shape
+        self._grid_size, self._time_s = (columns, rows), -math.inf
         self._snapshot = self._extract_grain(snapshot)
         self._snapshot_powers = self._average_cells(self._snapshot**2)
         # [row, column]: the correlation, and the logarithm of each colour's level; or NaN
-        self._usual = np.full((*grid_size[::-1], 4), np.nan, np.float32)
-        self._is_covered = np.zeros(grid_size[::-1], np.bool_)
+        self._usual = np.full((*is_occupied.shape, 4), np.nan, np.float32)
+        self._snapshot_colours = self._measure_colours(snapshot)
+        self._snapshot_colours[is_occupied] = np.nan
+        self._is_covered = np.zeros_like(is_occupied)
 
     def find_covers(
         self, image: Image, is_surface: _Cells, is_occupied: _Cells, time_s: float
@@ -47,13 +52,15 @@ class GrainMonitor:
 
         The level counts only in is_surface, since moving leaves change it and the grain elsewhere.
         """
-        grain = self._extract_grain(image)
+        grain = self._align_grain(self._extract_grain(image))
         powers = self._average_cells(grain**2) * self._snapshot_powers
         correlations = self._average_cells(grain * self._snapshot) / np.sqrt(powers + 1e-4)
-        colours = np.log(self._average_cells(image) + _BLACK_LEVEL)
+        colours = self._measure_colours(image)
         values = np.dstack([correlations, colours])
         # A road user that is detected there refutes a cover.
         self._usual[self._is_covered & is_occupied] = np.nan
+        if is_first := self._time_s == -math.inf:
+            self._usual[..., 1:] = self._snapshot_colours
         np.copyto(self._usual, values, where=np.isnan(self._usual) & ~is_occupied[..., None])
         gains, usual = colours - self._usual[..., 1:], self._usual[..., 0]
         gains -= np.median(np.nan_to_num(gains), axis=(0, 1))
@@ -65,6 +72,9 @@ class GrainMonitor:
             cv2.morphologyEx(areas, operation, _NEIGHBOURHOOD, areas)
         count, labels = cv2.connectedComponents(areas, connectivity=4)
         is_covered = np.zeros(is_occupied.shape, np.bool_)
+        if is_first and (is_reference := is_surface & ~is_occupied & (areas == 0)).any():
+            # The unchanged ground shows how much of the snapshot's grain this light leaves.
+            usual[areas > 0] = np.median(correlations[is_reference])
         for is_area in (labels == label for label in range(1, count)):
             # The edge of a shadow in the snapshot resembles grain.
             is_inner = cv2.erode(is_area.astype(np.uint8), _NEIGHBOURHOOD) > 0
@@ -78,8 +88,22 @@ class GrainMonitor:
         weight, self._time_s = 1 - math.exp((self._time_s - time_s) / _TIME_CONSTANT_S), time_s
         weights = weight * ~(is_covered | is_occupied)[..., None]
         self._usual += weights * (values - self._usual)
+        if is_first:
+            self._usual[is_occupied] = np.nan
         self._is_covered = is_covered
         return is_covered
+
+    def _align_grain(self, grain: _Values) -> _Values:
+        """Return grain without the image's shift from the snapshot, which decorrelates them."""
+        shift_px, _ = cv2.phaseCorrelate(grain, self._snapshot)
+        if max(map(abs, shift_px)) > _MAX_SHIFT_PX:
+            return grain
+        matrix = np.column_stack([np.eye(2), shift_px])
+        aligned = cv2.warpAffine(grain, matrix, grain.shape[::-1], borderMode=cv2.BORDER_REFLECT)
+        return np.asarray(aligned, np.float32)
+
+    def _measure_colours(self, image: Image) -> _Values:
+        return np.log(self._average_cells(image) + _BLACK_LEVEL)
 
     def _extract_grain(self, image: Image) -> _Values:
         size_px = [_CELL_SIZE_PX * count for count in self._grid_size]

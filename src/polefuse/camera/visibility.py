@@ -128,7 +128,7 @@ class VisibilityMonitor:
         self._snapshot = cells._replace(
             has_detail=cells.has_detail & ~is_near, is_plain=cells.is_plain & ~is_occupied
         )
-        self._grain = GrainMonitor(snapshot, _GRID_SIZE)
+        self._grain = GrainMonitor(snapshot, is_occupied)
         self._is_hidden = self._find_hidden_cells(grey, cells) & ~is_occupied
         self._is_withdrawn = self._is_hidden.copy()  # from field_of_view_m
         self._agreed_s = np.full(self._is_hidden.shape, -math.inf)  # an image, with _is_hidden
