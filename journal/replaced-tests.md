@@ -393,3 +393,5 @@ Another tester model compared the 16 files that changed from 7306e006 to ee86ac6
 
 Two files left `known_issues/` after 92a1e520: `test_lost_proofs.py` (`only_the_third_disk`) and `test_weak_detections.py` (`weak_standing_car`). The first tester model found both tests moved with their assertions unchanged.
 No second reader has seen the test changes after ee86ac6c. Those remove the tests of the undone calibration rules, restore two expected failures, and add seeds.
+
+`known_issues/test_parked_rows.py` (`row_of_parked`) passes, and moved to `pole/test_labels.py` with the same scene and assertion.
