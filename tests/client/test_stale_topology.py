@@ -169,3 +169,49 @@ def test_healthy_subscription_follows_a_new_order_of_the_replicas(monkeypatch):
     monkeypatch.setattr("polefuse.client.replica_selection._SPARE_HOLD_S", 0.5)
     replicas, open_urls = list(TOPOLOGY.sectors[0].replicas), []
     run_client(lambda _: SectorRoute(0, 0, replicas), reorder_replicas)
+
+
+@pytest.mark.parametrize("has_moved", [True, False])
+def test_end_of_a_stream_asks_only_its_address_and_follows_a_move_at_once(monkeypatch, has_moved):
+    old_replicas = TOPOLOGY.sectors[0].replicas
+    old_url, new_url = old_replicas[1].url, "http://127.0.0.1:1"
+    new_replicas = [old_replicas[0], old_replicas[2], replace(old_replicas[1], url=new_url)]
+    open_urls, asked_urls, stream_end = [], [], asyncio.Event()
+
+    async def iterate_results(base_url):
+        yield 1, b""
+        await (stream_end if base_url == old_url else asyncio.Event()).wait()
+        raise ConnectionResetError
+
+    @asynccontextmanager
+    async def open_response(url, _):
+        open_urls.append(base_url := url.partition("/v1")[0])
+        yield base_url
+
+    async def fetch_body(url):
+        asked_urls.append(url.partition("/v1")[0])
+        if stream_end.is_set() and not has_moved:
+            raise ConnectionRefusedError
+        replicas = new_replicas if stream_end.is_set() else old_replicas
+        return msgspec.json.encode(SectorRoute(0, 0, replicas))
+
+    async def end_stream(client):
+        client.connection.open_response, client.connection.fetch_body = open_response, fetch_body
+        async with aclosing(client.subscribe(0)) as events:
+            while len(open_urls) < 2:
+                await anext(events)
+            asked_urls.clear()
+            stream_end.set()
+            while not asked_urls or (has_moved and len(open_urls) < 4):
+                await anext(events)
+
+    def parse_result(_):
+        return SimpleNamespace(capture_time_ms=time.time() * 1000)
+
+    stream_format = StreamFormat("", iterate_results, lambda _: 0, parse_result)
+    monkeypatch.setattr("polefuse.client.client.BINARY_FORMAT", stream_format)
+    for name in ("SELECTION_INTERVAL_S", "_RECONNECT_INTERVAL_S"):  # so that no timer can help
+        monkeypatch.setattr(f"polefuse.client.subscription.{name}", 60)
+    run_client(None, end_stream)
+    assert asked_urls == [old_url]
+    assert set(open_urls[2:]) == ({old_replicas[2].url, new_url} if has_moved else set())

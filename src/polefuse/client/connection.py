@@ -195,7 +195,11 @@ class Connection:
         """Return the sector of intersection and its replicas. Ask first_urls before known_urls."""
         async with self._route_slots:
             urls = [*dict.fromkeys([*first_urls, *self.known_urls])]
-            body = await self.fetch_hedged(urls, f"/v1/intersections/{intersection}")
+            return await self.fetch_route(intersection, urls)
+
+    async def fetch_route(self, intersection: int, base_urls: Sequence[str]) -> SectorRoute:
+        """Return the route of intersection, asking only base_urls."""
+        body = await self.fetch_hedged(base_urls, f"/v1/intersections/{intersection}")
         route = msgspec.json.decode(body, type=SectorRoute)
         self.prefer_urls([replica.url for replica in route.replicas])
         return route

@@ -56,6 +56,9 @@ class SharedStreams:
         self.replica_urls: list[str] = []  # in priority order
         self.slow_url: str | None = None  # of the replica that lacks CPU time
         self.route_expiry_s = math.inf  # the monotonic time at which a subscription renews them
+        self.opened_urls: set[str] = (
+            set()
+        )  # The first follower to see a stream end removes its URL.
         self.newest_frames: dict[str, int] = {}  # by base URL
         # With independent delays, the shortest would open the spare for all subscriptions.
         self.selection_seed = random.random()
@@ -142,6 +145,7 @@ class SharedStreams:
         headers = {"Accept": self._format.media_type}
         async with self._connection.open_response(base_url + path, headers) as response:
             stream.opened.set_result(None)
+            self.opened_urls.add(base_url)
             for item in replaced:
                 asyncio.get_running_loop().call_later(_OVERLAP_S, item.task.cancel)
             detector = BacklogDetector()

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from http import HTTPStatus
 from typing import Final
 
@@ -166,10 +166,14 @@ class Subscription:
             streams.slow_url,
         )
         for url in urls:
-            if url in selected and url not in self._streams:
-                self._streams[url] = asyncio.create_task(self._follow_replica(streams, url))
-            elif url not in selected and url in self._streams:
+            if url in selected:
+                self._open_stream(streams, url)
+            elif url in self._streams:
                 self._streams.pop(url).cancel()
+
+    def _open_stream(self, streams: SharedStreams, base_url: str) -> None:
+        if base_url not in self._streams:
+            self._streams[base_url] = asyncio.create_task(self._follow_replica(streams, base_url))
 
     async def _refresh_route(self) -> None:
         if self._removal_urls:
@@ -210,8 +214,25 @@ class Subscription:
 
         if time.monotonic() >= streams.route_expiry_s:
             streams.route_expiry_s = _choose_route_expiry_s()
-            pending = (task for task in self._route_renewals if not task.done())
-            self._route_renewals = [*pending, asyncio.create_task(renew_route())]
+            self._start_route_request(renew_route())
+
+    def _start_route_request(self, request: Coroutine[None, None, None]) -> None:
+        pending = (task for task in self._route_renewals if not task.done())
+        self._route_renewals = [*pending, asyncio.create_task(request)]
+
+    async def _replace_moved_replica(self, streams: SharedStreams, base_url: str) -> None:
+        """Follow all replicas until the next selection, if base_url says that it is no longer one.
+
+        Only base_url is asked, so the failure of its node causes no request to the survivors.
+        """
+        with contextlib.suppress(RequestError, *TRANSIENT_ERRORS):
+            route = await self._connection.fetch_route(self._intersection, [base_url])
+            is_current = self._get_shared_streams(route.shard_id, self._format) is streams
+            has_moved = all(replica.url != base_url for replica in route.replicas)
+            if is_current and has_moved and streams is self._shared_streams:
+                streams.set_route(route)
+                for url in streams.replica_urls:
+                    self._open_stream(streams, url)
 
     async def _switch_streams(self, streams: SharedStreams | None) -> None:
         if streams is (previous := self._shared_streams):
@@ -244,6 +265,9 @@ class Subscription:
                     self._removal_urls = [base_url]  # A node that is cut off has the old route.
                 if isinstance(error, RequestError | ServiceUnavailableError):
                     return
+            if base_url in streams.opened_urls:
+                streams.opened_urls.remove(base_url)
+                self._start_route_request(self._replace_moved_replica(streams, base_url))
             if opened.is_set():
                 expiry_s = time.monotonic() + lifetime_s
             await asyncio.sleep(_RECONNECT_INTERVAL_S)
