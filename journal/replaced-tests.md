@@ -395,3 +395,8 @@ Two files left `known_issues/` after 92a1e520: `test_lost_proofs.py` (`only_the_
 No second reader has seen the test changes after ee86ac6c. Those remove the tests of the undone calibration rules, restore two expected failures, and add seeds.
 
 `known_issues/test_parked_rows.py` (`row_of_parked`) passes, and moved to `pole/test_labels.py` with the same scene and assertion.
+
+## Moves
+
+- `stops_receiving_soon` moved from `known_issues/` to `tests/replication/test_site_changes.py`, unchanged.
+- `test_intersection_added_during_a_blocked_move_lacks_no_later_frame` became a second seed of `..._is_served_within_5_s`, since it is the same bug. The assertion is unchanged.

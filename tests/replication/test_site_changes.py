@@ -229,3 +229,14 @@ def test_member_of_an_epoch_that_it_has_not_learned_does_not_retire():
 
 def test_members_do_not_wait_for_node_0_after_it_has_left_as_the_last_owner():
     assert check_seed(706000629, ScheduleKind.REGISTER)[0] == {}
+
+
+def test_member_that_stops_receiving_soon_after_a_move_makes_no_frame_late():
+    assert check_seed(811001720, ScheduleKind.REGISTER)[0] == {}
+
+
+@pytest.mark.parametrize("members", [(3, 0, 1), (0, 3, 2), (3, 4, 5), (3, 4, 0)])
+def test_joining_member_learns_the_last_frames_of_an_owner_that_cannot_receive(members):
+    for offset_ms in range(0, 400, 50):
+        fault = build_fault(4.97 + offset_ms / 1000, 2, FaultKind.DROP_RECEIVED, 0)
+        run_cluster(build_cluster(fault, changes=(build_change(2, members),)))

@@ -12,6 +12,7 @@ from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Accept, Accepted, Decided
 from polefuse.replication.recovery.disk_losses import DiskLosses
+from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.values import Ballot, Span
 
 
@@ -89,6 +90,9 @@ class CommitReceiver:
         if is_quorum and self._losses.may_decide(span.start, span.stop):
             del self._votes_by_frame[span.start]
             self._receive_span(span, accept)
+            if span.start < epochs.items[-1].first_frame and span.start in self._learner.known:
+                # The proposer may never learn it, and a joining member has no votes to count.
+                self._learner.send_spans({*epochs.get_members(MAX_FRAME)} - {*members}, [span])
 
     def _receive_span(self, span: Span, message: Accept | Decided) -> None:
         epochs = self._membership.epochs
