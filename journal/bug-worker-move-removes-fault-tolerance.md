@@ -29,7 +29,7 @@ And if the old worker still held the sector's port, the new one tried again only
 | Never move between workers | On three nodes, `rebalance` could then only reorder priorities. |
 
 **Checks.** In 600 register, accident and compound schedules each, three quarters of all stops passed on their bound, whatever then happened to the disk. A first version failed one: it took the bound as its first witnessed frame even if its own start was earlier.
-The final version passed 1,800 on new seeds, with 3,766 inherited bounds. The Spin models do not have this rule.
+The final version passed 1,800 on new seeds, with 3,766 inherited bounds. A [later review](bug-worker-move-mixes-budgets.md) added the rule to the Spin models, and found two gaps.
 
 **What remains.** The new worker cannot vote until it is connected to a peer and has had an answer. At round trips of 10, 40 and 40 ms, a kill at the instant of the revision made two frames late, and lost none. Later kills made none late.
 A frame on which the old run had voted, and that is undecided at a simultaneous fault, still has only one witness. Moves of many or large shards at once were not measured.

@@ -54,6 +54,8 @@ _RESTORE = f"{_SWAPS}2 COPIES RESTORE"
 _LATE_EPOCH = "FRAMES=5 START=4"
 _REPEATED_EPOCH = "FRAMES=4 START=1 REPEAT=5"
 _ENDED_EPOCH = "FRAMES=4 START=1 REPEAT=4 LATER_REVISION=3"
+_MOVES = f"{_SHARED_VOTES} LOSSES=1 HISTORY CORRUPTION MOVES"
+_MOVED_EPOCH = "FRAMES=3 START=3 MOVES"
 _ROLLBACKS = "BALLOTS=2 ROLLBACKS=3"
 _HELD_VOTES = "BALLOTS=3 ROLLBACKS=1 HELD_VOTES"
 _ANY_ORDER = "BALLOTS=2 ROLLBACKS=3 ANY_ORDER RECEIPTS"
@@ -79,6 +81,7 @@ _EXHAUSTIVE_CHECKS = [
     Check("register", "shared_votes", f"{_SHARED_VOTES} LOSSES=2 HISTORY CORRUPTION"),
     Check("register", "shared_three_ballots", f"{_THREE_BALLOTS} SHARED_VOTES LOSSES=1 RESTARTS=1"),
     Check("register", "one_loss", _ONE_LOSS),
+    Check("register", "worker_moves", _MOVES),
     Check("register", "bit_rot", f"{_THREE_BALLOTS} HISTORY BIT_ROT LOSSES=0 RESTARTS=2"),
     Check("register", "bit_rot_and_loss", f"{_BIT_ROT} LOSSES=1"),
     Check("losses", "returning_disks", _RETURNING_DISKS),
@@ -94,6 +97,7 @@ _EXHAUSTIVE_CHECKS = [
     Check("settings", "late_epoch", _LATE_EPOCH),
     Check("settings", "repeated_epoch", _REPEATED_EPOCH),
     Check("settings", "ended_epoch", _ENDED_EPOCH),
+    Check("settings", "worker_move", _MOVED_EPOCH),
     Check("handoff", "restore", ""),
     Check("bootstrap", "two_revisions", ""),
     Check("bootstrap", "two_new_members", "TWO_NEW_MEMBERS"),
@@ -229,6 +233,13 @@ _REMOVAL_CHECKS = [
     ),
     *_remove_each("settings", _REPEATED_EPOCH, "grant_budget", "gate_on_own_frame"),
     *_remove_each("settings", _ENDED_EPOCH, "grant_budget", "pause_after_ended_epoch"),
+    *_remove_each(
+        "settings",
+        _MOVED_EPOCH,
+        "grant_budget",
+        "pause_covers_bound bound_needs_epochs",
+    ),
+    *_remove_each("register", _MOVES, "one_result", "bound_covers_fence bound_covers_votes"),
     *_remove_each("losses", _HOST_RECORDS, "one_result", "host_record"),
     *_remove_each("losses", _RESTORE, "one_result", "restore_in_phase_1"),
     *_remove_each("handoff", "", "saved_result", "abandon_after_reports abandon_after_handoff"),

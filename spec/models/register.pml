@@ -8,6 +8,7 @@
  * Bounds: FRAMES, and BALLOTS ballots that any replica may start in any order. LOSSES data
  * losses, one disk at a time. Other restarts are unlimited unless RESTARTS is set.
  * With SHARED_VOTES, any replica may also count votes that have been in the network for any time.
+ * With MOVES, any restart may pass on its vote bound, whatever happens to the disk.
  * UNSYNCED, HISTORY, CACHE, CORRUPTION and EXPIRY add steps. With BIT_ROT, any number of history
  * records become corrupt besides the LOSSES, which exceeds the fault assumption.
  */
@@ -25,7 +26,7 @@ mtype = { /* safeguards */
     grant_decided_only, range_weight, corrupt_frame_fence, no_vote_after_expiry,
     watermark_before_delete, round_timeout, commit_ballot, damaged_own_rounds_only,
     damaged_adopts_only, damaged_in_manifest, shared_vote_incarnation, shared_vote_unfenced,
-    shared_vote_proposer
+    shared_vote_proposer, bound_covers_fence, bound_covers_votes
 };
 mtype = { /* goals */
     owner_decision, takeover_decision, adopted_decision, fenced_decision, exact_resume,
@@ -83,6 +84,7 @@ byte expired_stop;
 byte damaged_node = NO_NODE;    /* has lost data about the frames below damaged_stop */
 byte damaged_stop;
 byte loss_count;
+bool is_moving;                 /* The next restart is a move between workers. */
 
 #define self replicas[node]
 #define round rounds[ballot]

@@ -36,6 +36,9 @@ inline erase_history(frame) { self.stored[frame] = NO_VALUE; self.is_damaged[fra
 
 /* Unsynced votes are lost. Those that survive equal votes that were synced without a reply. */
 inline restart_replica() {
+    /* Fence.vote_bound. The next run may use it at once, without waiting for a report. */
+    count = MAX(FENCE_STOP(node) * HAS(bound_covers_fence),
+        self.highest_stop * HAS(bound_covers_votes));
     for (b : 0 .. BALLOTS - 1) {
         if
         :: rounds[b].proposer == node -> end_round(rounds[b])
@@ -65,7 +68,8 @@ inline restart_replica() {
         fi
     };
     for (n : A .. C) { self.reported_stop[n] = FRAMES };
-    self.restart_stop = (HAS(fence) -> FRAMES : 0)
+    self.restart_stop = (is_moving -> count : FRAMES * HAS(fence));
+    is_moving = false
 }
 
 /* Fence.add_report. A delayed report only keeps the fence up for longer, which removes quorums. */
@@ -93,6 +97,9 @@ inline add_report(peer) {
 
 proctype recovery(byte node) {
     do
+#ifdef MOVES
+    :: STEP(node == A && !is_moving -> printf("the next restart is a move\n"); is_moving = true)
+#endif
     :: STEP(MAY_RESTART -> printf("%c restarts\n", NAME(node)); restart_replica())
     :: STEP(
         MAY_LOSE_DATA ->

@@ -9,6 +9,7 @@
  * The distances are scaled down: the value of frame f names the owner of f + 1, and plans f + 1
  * and f + 2. A quorum votes in one step. Frames are numbered from 1, and the epoch begins at START.
  * All members know a second epoch at REPEAT, with the same revision or with LATER_REVISION.
+ * With MOVES, B moves once between workers, and may lose its disk at that moment.
  */
 #include "common.pml"
 
@@ -27,7 +28,8 @@
 
 mtype = { /* safeguards */
     gate_on_next_owner, pause_after_late_epoch, pause_after_stale_value, pause_from_peers,
-    pause_covers_fence, paused_owner, gate_on_own_frame, pause_after_ended_epoch
+    pause_covers_fence, paused_owner, gate_on_own_frame, pause_after_ended_epoch,
+    pause_covers_bound, bound_needs_epochs
 };
 mtype = { /* goals */ old_settings_after_new, new_settings_after_old };
 
@@ -37,6 +39,9 @@ typedef Replica {
     byte paused_frame;
     byte fence_frame;
     byte exact_frame;
+    byte inherited_frame = NO_FENCE;    /* VoteBound.frame */
+    byte inherited_highest_frame;       /* VoteBound.highest_frame */
+    bool is_epoch_inherited;            /* VoteBound.epoch_checksum */
     byte owned_frame
 };
 
@@ -44,7 +49,7 @@ Replica replicas[3];
 byte now = 1;
 byte decided[FRAMES + 1];               /* the GATE of each value */
 byte granted[FRAMES + HORIZON + 1];     /* the revision of the plans for each frame */
-bool is_disk_lost;
+bool is_disk_lost, has_moved;
 
 #define self replicas[node]
 #define REVISION(replica, frame) \
@@ -74,6 +79,7 @@ inline grant_plan(frame) {
 /* EpochLog.learn_epochs */
 inline learn_epoch() {
     f = MAX(self.highest_frame, self.exact_frame * HAS(pause_covers_fence));
+    f = MAX(f, self.inherited_highest_frame * HAS(pause_covers_bound));
     b = GATE(self, f);
     self.knows_epoch = true;
     if
@@ -127,9 +133,29 @@ proctype frame_actions(byte node, frame) {
 }
 
 #define HAS_SAME_EPOCHS(other) (replicas[other].knows_epoch == self.knows_epoch)
+#define INHERITED_BOUND \
+    (self.knows_epoch || !self.is_epoch_inherited -> self.inherited_frame : NO_FENCE)
 /* Summary.highest_frame */
 #define REPORT(other) \
     MAX(replicas[other].highest_frame, replicas[other].paused_frame * HAS(pause_from_peers))
+
+inline lose_disk() {
+    is_disk_lost = true;
+    self.knows_epoch = false;
+    self.highest_frame = 0;
+    self.paused_frame = 0
+}
+
+inline restart_replica() { self.owned_frame = 0; self.exact_frame = 0; self.fence_frame = NO_FENCE }
+
+/* Fence.vote_bound. A move from a fence of 0 passes on 1, as 0 stands for no restart. */
+inline move_replica() {
+    has_moved = true;
+    self.inherited_highest_frame = MAX(self.highest_frame, self.exact_frame);
+    self.is_epoch_inherited = self.knows_epoch && HAS(bound_needs_epochs);
+    self.inherited_frame = MAX(MAX(self.fence_frame, 1), MAX(self.highest_frame, self.paused_frame));
+    restart_replica()
+}
 
 proctype member(byte node) {
     byte peer = (node + 1) % 3, third = (node + 2) % 3;
@@ -138,24 +164,32 @@ proctype member(byte node) {
     :: STEP(
         node == B && !is_disk_lost ->
         printf("B restarts with an empty disk\n");
-        is_disk_lost = true;
-        self.knows_epoch = false;
-        self.highest_frame = 0;
-        self.paused_frame = 0;
-        self.owned_frame = 0;
-        self.fence_frame = NO_FENCE
+        self.inherited_frame = NO_FENCE;
+        self.inherited_highest_frame = 0;
+        self.is_epoch_inherited = false;
+        lose_disk();
+        restart_replica()
     )
+#ifdef MOVES
+    :: STEP(node == B && !has_moved -> printf("B moves between workers\n"); move_replica())
+    :: STEP(
+        node == B && !has_moved && !is_disk_lost ->
+        printf("B moves between workers, and loses its disk\n");
+        move_replica();
+        lose_disk()
+    )
+#endif
     :: STEP(
         /* Fence.add_report */
         self.fence_frame == NO_FENCE && (HAS_SAME_EPOCHS(peer) || HAS_SAME_EPOCHS(third)) ->
         printf("%c sets its fence by one peer\n", NAME(node));
-        self.fence_frame = now + HORIZON
+        self.fence_frame = MIN(now + HORIZON, INHERITED_BOUND)
     )
     :: STEP(
         self.fence_frame && !self.exact_frame && HAS_SAME_EPOCHS(peer) && HAS_SAME_EPOCHS(third) ->
         printf("%c sets its fence by both peers\n", NAME(node));
         self.exact_frame = MAX(REPORT(peer), REPORT(third));
-        self.fence_frame = MIN(self.fence_frame, self.exact_frame)
+        self.fence_frame = MIN(MIN(self.fence_frame, INHERITED_BOUND), self.exact_frame)
     )
     :: STEP(self.owned_frame != NONE -> self.owned_frame = NONE)
     :: STEP(node == A && now < FRAMES -> now++)

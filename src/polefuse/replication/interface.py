@@ -7,7 +7,7 @@ import msgspec
 
 from polefuse.storage.limits import MAX_FRAME
 from polefuse.storage.requests import StorageRequest
-from polefuse.storage.values import Owner
+from polefuse.storage.values import NO_FRAME, Owner
 
 
 class Instant(NamedTuple):
@@ -26,6 +26,14 @@ class PeerMessage(NamedTuple):
     node: int
     payload: bytes
     is_bulk: bool
+
+
+class VoteBound(NamedTuple):
+    """What a stopping run passes to the next one, in memory. The default states nothing."""
+
+    frame: int = MAX_FRAME  # No run has voted on a later frame, or must pause for one.
+    highest_frame: int = NO_FRAME  # from which a pause for a missed epoch counts
+    epoch_checksum: int = 0  # of the epochs that the stopping run knew
 
 
 class ProposalRequest(NamedTuple):

@@ -1,6 +1,6 @@
 """What the application can ask a replica without causing an effect."""
 
-from polefuse.replication.interface import Decision, Instant
+from polefuse.replication.interface import Decision, Instant, VoteBound
 from polefuse.replication.limits import (
     NEVER_NS,
 )
@@ -38,9 +38,9 @@ class ReplicaQueries(ReplicaRoles):
         return self._commit_meter.latest_close_offset_ns
 
     @property
-    def vote_bound_frame(self) -> int:
-        """No run of this replica has voted on a later frame."""
-        return self._fence.vote_bound_frame
+    def vote_bound(self) -> VoteBound:
+        """What the next run may rely on, if this one takes no further input."""
+        return self._fence.vote_bound
 
     def get_round_trip_ns(self, node: int) -> int:
         """Return the measured round trip to node; 0 if it cannot take part in a takeover."""

@@ -8,7 +8,7 @@ import msgspec
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.replication import messages
 from polefuse.replication.checkpoints import build_checkpoint, load_records
-from polefuse.replication.interface import Effects, Instant, Permit, ReplicaStatus
+from polefuse.replication.interface import Effects, Instant, Permit, ReplicaStatus, VoteBound
 from polefuse.replication.limits import (
     CHECKPOINT_SLACK_NS,
     DISK_RETRY_INTERVAL_NS,
@@ -260,9 +260,9 @@ class Replica(ReplicaQueries):
         self._reader.start_read(request_id, first_frame, frame_count)
         self._deadline_ns = min(self._deadline_ns, self._reader.deadline_ns)
 
-    def inherit_vote_bound(self, frame: int) -> None:
-        """Pass in the final vote_bound_frame of the directly preceding run, before any input."""
-        self._fence.inherit_vote_bound(frame)
+    def inherit_vote_bound(self, bound: VoteBound) -> None:
+        """Pass in the final vote_bound of the directly preceding run, before any input."""
+        self._fence.inherit_vote_bound(bound)
 
     def set_target(self, configuration: EpochSettings) -> None:
         """Request an epoch with configuration. Two members must make the same request."""

@@ -13,6 +13,7 @@ from polefuse.constants import (
 from polefuse.replication.interface import (
     Instant,
     ReplicaStatus,
+    VoteBound,
 )
 from polefuse.replication.load.worker_load import WorkerLoad
 from polefuse.replication.replica import Replica
@@ -95,9 +96,9 @@ class SectorQueries:
         return self._replica.clock_offset_ns
 
     @property
-    def vote_bound_frame(self) -> int:
-        """No run of this replica has voted on a later frame."""
-        return self._replica.vote_bound_frame
+    def vote_bound(self) -> VoteBound:
+        """What the next run may rely on, if this one takes no further input."""
+        return self._replica.vote_bound
 
     @property
     def owner_node(self) -> int | None:

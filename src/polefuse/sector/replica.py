@@ -19,6 +19,7 @@ from polefuse.replication.interface import (
     Instant,
     PeerMessage,
     Permit,
+    VoteBound,
 )
 from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.load.worker_load import LoadLevel, WorkerLoad
@@ -175,9 +176,9 @@ class SectorReplica(SectorQueries):
         """Return work that would delay the first frame of target. The caller must run it."""
         return self._proposer.start_pipeline_build(target)
 
-    def inherit_vote_bound(self, frame: int) -> None:
-        """Pass in the final vote_bound_frame of the directly preceding run, before any input."""
-        self._replica.inherit_vote_bound(frame)
+    def inherit_vote_bound(self, bound: VoteBound) -> None:
+        """Pass in the final vote_bound of the directly preceding run, before any input."""
+        self._replica.inherit_vote_bound(bound)
 
     def set_discard_handler(self, discard: Callable[[object], None]) -> None:
         """Pass each replaced pipeline to discard, which can free it outside of a frame."""

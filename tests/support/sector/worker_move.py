@@ -11,11 +11,11 @@ def list_late_frames(offset_frames, failed_node, failure_delay_ms, move_duration
     cluster = start_cluster()
     cluster.run_frames(30 + offset_frames)
     frames = range(cluster.frame - 2, cluster.frame + 20)
-    vote_bound_frame = cluster.replicas.pop(MOVED_NODE).vote_bound_frame
+    vote_bound = cluster.replicas.pop(MOVED_NODE).vote_bound
 
     def start_replica():
         cluster.start_replica(MOVED_NODE, disk=cluster.disks[MOVED_NODE])
-        cluster.replicas[MOVED_NODE].inherit_vote_bound(vote_bound_frame)
+        cluster.replicas[MOVED_NODE].inherit_vote_bound(vote_bound)
 
     cluster.call_later(move_duration_ms * MILLISECOND_NS, start_replica)
     cluster.call_later(failure_delay_ms * MILLISECOND_NS, cluster.replicas.pop, failed_node)

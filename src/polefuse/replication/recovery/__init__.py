@@ -18,8 +18,9 @@ decided when the third returns. Until then its frames read as unavailable. That 
 one record, however long the gap was.
 
 A move between two workers of a node is the one exception. The stopping run leaves the newest frame
-on which it may have voted in the node's memory, and the next run takes that as its fence. It is a
-witness of all later frames, so it votes as soon as one peer has answered its first heartbeat.
+on which it may have voted in the node's memory. The next run takes that as its fence, if it knows
+the same epochs, and counts a pause from those votes. It is a witness of all later frames, so it
+votes as soon as one peer has answered its first heartbeat.
 
 A replica ignores a restarted peer while the poles spend grants that neither of them knows, since
 that peer may be an image of a node that is still serving; see foreign_service.py.

@@ -3,6 +3,7 @@
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication.clock.group_clock import MAX_STEP_NS
 from polefuse.replication.clock.timeline import Timeline
+from polefuse.replication.interface import VoteBound
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, EARLIEST_VOTE_NS
 from polefuse.replication.membership.group_view import Membership
 from polefuse.replication.messages import Summary
@@ -18,19 +19,20 @@ class Fence:
     may hide other members, the clock bounds it, because acceptors do not vote on future frames.
 
     The peers may have been rolled back too, so no report lowers the fence below witness_frame.
-    The previous run lowers both, if it passes on its vote_bound_frame in memory.
+    The previous run lowers both, if it passes on its vote_bound in memory.
 
     Attributes:
         frame: The newest fenced frame.
         witness_frame: The first frame on which no earlier process of this node can have voted.
         highest_frame: The newest frame that this replica proposed, voted on or learned.
-        reported_frame: The same for its earlier processes, once both peers have bounded it.
+        reported_frame: The same for its earlier processes, if they or both peers have stated it.
     """
 
     def __init__(self, timeline: Timeline, membership: Membership) -> None:
         self._timeline = timeline
         self._membership = membership
-        self.frame = self._restart_frame = self.witness_frame = self._inherited_frame = MAX_FRAME
+        self.frame = self._restart_frame = self.witness_frame = MAX_FRAME
+        self._inherited = VoteBound()
         self.highest_frame = self.reported_frame = NO_FRAME
         self._start_ns: int | None = timeline.now.monotonic_ns  # None for the first process
         self._lost_frame = NO_FRAME
@@ -38,13 +40,15 @@ class Fence:
         self._reports: dict[int, Summary] = {}
 
     @property
-    def vote_bound_frame(self) -> int:
-        """No run of this replica has voted on a later frame. It is MAX_FRAME if unknown."""
-        return max(self.frame, self.highest_frame)
+    def vote_bound(self) -> VoteBound:
+        """What the next run may rely on, if this one takes no further input."""
+        epochs = self._membership.epochs
+        frame = max(self.frame, self.highest_frame, epochs.paused_frame)
+        return VoteBound(frame, max(self.highest_frame, self.reported_frame), epochs.checksum)
 
-    def inherit_vote_bound(self, frame: int) -> None:
-        """Adopt the final vote_bound_frame of the run that directly precedes this one."""
-        self._inherited_frame = frame
+    def inherit_vote_bound(self, bound: VoteBound) -> None:
+        """Adopt the final vote_bound of the run that directly precedes this one."""
+        self._inherited, self.reported_frame = bound, bound.highest_frame
 
     def update_witness_frame(self) -> None:
         """Follow the group clock, which has received a sample."""
@@ -52,7 +56,7 @@ class Fence:
         if self._start_ns is not None and timeline.clock.is_synchronized:
             start_ns = self._start_ns + timeline.clock.offset_ns
             start_frame = timeline.get_frame_at(start_ns - EARLIEST_VOTE_NS)
-            self.witness_frame = min(start_frame, self._inherited_frame) + 1
+            self.witness_frame = min(start_frame, self._inherited.frame) + 1
             self._update_frame()
 
     def witness_all_frames(self) -> None:
@@ -74,7 +78,7 @@ class Fence:
         """Fence all frames until the peers report again. Only lost_frame stays covered then."""
         self.frame = self._restart_frame = MAX_FRAME
         self._lost_frame, self._is_exact, self._reports = lost_frame, False, {}
-        self._inherited_frame = MAX_FRAME
+        self._inherited = VoteBound()
 
     def discard_reports(self) -> None:
         """Fence all frames until the peers report again."""
@@ -99,11 +103,14 @@ class Fence:
         )
         if {self._membership.node, *reports} >= {*self._membership.epochs.get_members(MAX_FRAME)}:
             self._is_exact = True
-            self.reported_frame = max(item.highest_frame for item in (summary, *reports.values()))
+            frames = [item.highest_frame for item in (summary, *reports.values())]
+            self.reported_frame = max(self._inherited.highest_frame, *frames)
         else:
             bound = max(bound, self._compute_clock_bound(summary))
-        inherited_bound = max(self._inherited_frame, first_frame - 1)
-        self._restart_frame = min(self._restart_frame, bound, inherited_bound)
+        # If the disk has lost an epoch, the fence must also outlast the grants of that epoch.
+        if self._membership.epochs.includes_epochs(self._inherited.epoch_checksum):
+            bound = min(bound, max(self._inherited.frame, first_frame - 1))
+        self._restart_frame = min(self._restart_frame, bound)
         self._update_frame()
 
     def _update_frame(self) -> None:

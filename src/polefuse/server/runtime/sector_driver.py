@@ -279,7 +279,7 @@ class SectorDriver:
     async def close(self) -> None:
         """Stop the replica. The UDP port is released last, as it is the lock on the directory."""
         if not self.feed.is_closed:  # A run that has failed may have an inconsistent state.
-            self._context.vote_bounds.store_bound(self._sector.id, self._replica.vote_bound_frame)
+            self._context.vote_bounds.store_bound(self._sector.id, self._replica.vote_bound)
         self.feed.close()
         for future in self._reads.values():
             if not future.done():

@@ -7,7 +7,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
-from polefuse.replication.interface import Permit, ReadAnswer, ReplicaStatus
+from polefuse.replication.interface import Permit, ReadAnswer, ReplicaStatus, VoteBound
 from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.replication.messages import Accept, decode_messages
 from polefuse.simulation.memory_disk import DiskSnapshot
@@ -30,7 +30,7 @@ from polefuse.simulation.schedules.trace import (
     Trace,
     get_frame,
 )
-from polefuse.storage.limits import MAX_FRAME, MAX_READ_ENTRIES
+from polefuse.storage.limits import MAX_READ_ENTRIES
 from polefuse.storage.values import EpochSettings
 
 CONVERGENCE_TIMEOUT_NS: Final = 30 * SECOND_NS
@@ -52,7 +52,7 @@ class Cluster:
         self._targets = dict.fromkeys(INITIAL_MEMBERS, self._site)  # of the nodes that should run
         self._installed_sites = dict(self._targets)
         self._snapshots: dict[Fault, tuple[int, DiskSnapshot]] = {}  # with the time of each
-        self._vote_bounds: dict[int, int] = {}  # by stopped node
+        self._vote_bounds: dict[int, VoteBound] = {}  # by stopped node
         self._started_nodes: set[int] = set()
         self._lost_disk_node: int | None = None
         self._destroyed_nodes: tuple[int, ...] = ()
@@ -157,7 +157,8 @@ class Cluster:
             self.processes[node] = NodeProcess(
                 self.environment, node, self.disks[node], self._targets[node], self._send_message
             )
-            self.processes[node].replica.inherit_vote_bound(self._vote_bounds.pop(node, MAX_FRAME))
+            bound = self._vote_bounds.pop(node, VoteBound())
+            self.processes[node].replica.inherit_vote_bound(bound)
             if not self.environment.trace.deliveries:  # As `polefuse site bootstrap` does.
                 process = self.processes[node]
                 process.deliver_input(process.replica.apply_permit, Permit(HISTORY_ID))
@@ -175,7 +176,7 @@ class Cluster:
         self.environment.active_faults.append(fault)
         if fault.kind is FaultKind.CRASH:
             if fault.keeps_vote_bound and (process := self.processes.get(fault.node)):
-                self._vote_bounds[fault.node] = process.replica.vote_bound_frame
+                self._vote_bounds[fault.node] = process.replica.vote_bound
             self._stop_node(fault.node)
         elif fault.kind is FaultKind.DESTROY and self._may_destroy_node():
             self._destroyed_nodes += (fault.node,)
