@@ -8,7 +8,7 @@ archiver runs the commands against scripted replicas, which serve 200 intersecti
 world. queries generates the files of an archive, which no site produced: each intersection has
 20,000 vehicles a day, 10 conflicts an hour and 10 short outages a day, of which half are partly
 observed. Days repeat the same random values. It has only the merged days, since these queries read
-nothing else.
+nothing else. Its streets are 79 m apart, so queries match the conflicts of adjacent shards.
 """
 
 import argparse
@@ -256,8 +256,16 @@ def shift_table(table, frame_count):
 def generate_shard(directory, shard):
     store, ids = Store(str(directory)), SHARD_SIZE * shard + np.arange(SHARD_SIZE)
     rows = [
-        (key, 1, f"Avenue {key // 90} at Street {key % 90}", 40.7, -74.0, "https://alpha:7400")
+        (
+            key,
+            1,
+            f"Avenue {avenue} at Street {street}",
+            40.7 + street / 1400,
+            -74 + avenue / 300,
+            "https://alpha:7400",
+        )
         for key in ids.tolist()
+        for avenue, street in [divmod(key, 90)]
     ]
     store.create_table(
         get_intersections_path(shard, 1),

@@ -103,6 +103,14 @@ class Catalog:
         self._get_day_shards = functools.cache(self._list_day_shards)
         self._get_dates = functools.cache(lambda: list_dates(store))
 
+    @functools.cached_property
+    def centres(self) -> tuple[NDArray[np.int64], NDArray[np.float64], NDArray[np.float64]]:
+        """The IDs, latitudes and longitudes of the intersections, from south to north."""
+        rows = [(item.id, item.latitude, item.longitude) for item in self.intersections.values()]
+        columns = np.array(rows).reshape(-1, 3).T
+        ids, latitudes, longitudes = columns[:, columns[1].argsort()].copy()
+        return ids.astype(np.int64), latitudes, longitudes
+
     def _list_day_shards(self, first_frame: int) -> set[int]:
         return {unit.shard for unit in list_days(self.store, first_frame)}
 

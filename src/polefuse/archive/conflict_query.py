@@ -24,6 +24,7 @@ from polefuse.archive.layout import (
     Unit,
 )
 from polefuse.archive.periods import convert_frame
+from polefuse.archive.shared_conflicts import RowCounts, find_repeated_rows, omit_rows
 from polefuse.archive.store import MissingColumnError
 from polefuse.archive.units import get_array, mark_observed_rows, sum_episodes
 from polefuse.constants import FRAMES_PER_SECOND
@@ -91,18 +92,18 @@ def _read_conflicts(
     catalog: Catalog,
     query: ConflictQuery,
     table_name: str,
-    columns: Sequence[str],
     ids: list[int],
     units: list[Unit],
+    repeated: RowCounts,
 ) -> Any:
-    """Return at least columns of the conflicts or the episodes that query selects in units."""
+    """Return the conflicts or the episodes that query selects in units, without repeated."""
     is_inside = all(_is_inside(unit, query) for unit in units)
-    filtered = ["intersection", "severity"]
-    filtered += ["frame"] * (not is_inside) + ["kind"] * bool(query.kinds)
-    columns = list(dict.fromkeys([*columns, *filtered]))
+    columns = SCHEMAS[table_name].names
     table = catalog.read_units(
         table_name, units, columns, [name for name in _TEXT_COLUMNS if name in columns]
     )
+    if repeated:
+        table = omit_rows(table, table_name, repeated)
     is_kept = find_intersection_indices(table, ids) >= 0
     is_kept &= get_array(table, "severity") >= np.float32(query.min_severity)
     if not is_inside:
@@ -122,10 +123,15 @@ def _iterate_totals(
     columns: Sequence[str],
 ) -> Iterator[Any]:
     """Yield columns of the episode_totals of units, of other kinds and intersections too."""
+    repeated = find_repeated_rows(catalog, "episodes", ids, units)
+    repeated_days = {frame - frame % DAY_FRAMES for _, frame, *_ in repeated}
     days = [
         unit
         for unit in units
-        if unit.frame_count == DAY_FRAMES and _is_inside(unit, query) and not query.min_severity
+        if unit.frame_count == DAY_FRAMES
+        and _is_inside(unit, query)
+        and not query.min_severity
+        and unit.first_frame not in repeated_days
     ]
     others = sorted(set(units).difference(days))
     for day in days:
@@ -133,7 +139,7 @@ def _iterate_totals(
             yield catalog.read_unit("episode_totals", day, columns)
         except MissingColumnError:  # No archiver has upgraded it yet.
             others.append(day)
-    episodes = _read_conflicts(catalog, query, "episodes", SCHEMAS["episodes"].names, ids, others)
+    episodes = _read_conflicts(catalog, query, "episodes", ids, others, repeated)
     starts, stops = (get_array(coverage, name) for name in ("start_time", "stop_time"))
     is_needed = np.zeros(len(coverage), np.bool_)
     for first_frame in {unit.get_parent(DAY_FRAMES).first_frame for unit in others}:
@@ -227,19 +233,18 @@ class _WorstConflictReader:
         self._severities = np.zeros(0, np.float32)  # the highest so far, up to the limit
 
     def read_shard(self, ids: list[int], units: list[Unit]) -> Any:
-        query, names = self._query, SCHEMAS["conflicts"].names
-        if query.limit is None:
-            return _read_conflicts(self._catalog, query, "conflicts", names, ids, units)
+        query = self._query
         # Most files have none of the worst, and one column shows that.
         if len(self._severities) == query.limit:
             query = query._replace(min_severity=float(self._severities.min()))
             units = [unit for unit in units if self._has_candidate(unit, query.min_severity)]
-        table = _read_conflicts(self._catalog, query, "conflicts", names, ids, units)
+        repeated = find_repeated_rows(self._catalog, "conflicts", ids, units)
+        table = _read_conflicts(self._catalog, query, "conflicts", ids, units, repeated)
+        if query.limit is None:
+            return table
         severities = get_array(table, "severity")
         with self._lock:
-            self._severities = np.sort(np.append(self._severities, severities))[
-                -(query.limit or 0) :
-            ]
+            self._severities = np.sort(np.append(self._severities, severities))[-query.limit :]
             return table.filter(severities >= self._severities[0]) if len(table) else table
 
     def _has_candidate(self, unit: Unit, min_severity: float) -> bool:
