@@ -15,8 +15,17 @@ Dropping the rows of all unobserved results was rejected, because a crowd or a t
 **The first fix was wrong in both directions,** as a second tester showed. Its strip of 5 m missed a hidden outer lane, so right turns still read 0 at a share of 1. And a dead pole that hid nothing gave a share of 0,
 because results were incomplete whenever a pole was impaired and anything was unobserved. The strip is now 30 m wide. If all poles have declared their fields, the server also computes the area without the fault, and an equal one is complete.
 
-**Still open** (`fault_beside_buildings`). With learned coverage, or if the pole alone sees some irrelevant ground, buildings in that strip make the studies unobserved. Comparing with the last complete result would need state that outlasts the fault,
-and learned areas have other edges with and without an impaired pole. The result would have to mark what a fault has added, which is a new format.
+**Buildings in that strip** still made the studies unobserved, if the dead pole alone saw any ground at all, such as a yard. The archive now keeps the cells that every minute's last complete result has left unobserved, and a fault is not blamed for those.
 
-**Cost.** Each shard makes one more request per minute.
+| Option | Why not, or why |
+|---|---|
+| The result marks what a fault has added | It needs a new format of results, and work on the frame path. |
+| The archiver remembers the last complete result | A fault outlasts the archiver and the saved results. And a restarted agent observes nothing until its declaration has arrived, so its next crash would hide a lane unnoticed. |
+| **A file per shard, of the ground that no complete result has observed** | Chosen, as archive format 4. Its rows have their minutes, so a repeated minute gives the same bytes. A damaged file or a moved centre only makes a fault unobserved, as before. |
+
+On real processes, with streets of 20 m and a restart of the archiver during the fault, the share stayed 1 when the dead pole alone saw a yard, and fell to 0 when it alone saw an outer lane.
+
+**Still open** (`fault_beside_buildings`) with learned coverage, whose unobserved area also holds each lane that has had no traffic yet. Excusing that would bring back the zero right turns at a share of 1.
+
+**Cost.** Each shard makes one more request per minute, and reads one more file.
 The minute in which a centre moves has one centre for all its frames, and the nodes know the centres of only the last three changes. Minutes that are already archived stay as they are.

@@ -1,9 +1,10 @@
 """Which unobserved ground and which faults make an intersection's studies unobserved."""
 
 import pytest
+from msgspec.structs import replace
 
-from polefuse.results.coverage import WHOLE_AREA_M, ImpairmentReason
-from tests.support.archive.scenes import LEFT, MIDNIGHT, THROUGH, Archive, Scene
+from polefuse.results.coverage import PROVISIONAL_BIT, WHOLE_AREA_M, ImpairmentReason
+from tests.support.archive.scenes import LEFT, MIDNIGHT, SECTOR, THROUGH, Archive, Scene
 
 PERIOD = range(MIDNIGHT, MIDNIGHT + 1200)
 BUILDINGS = [(6, 6, 42, 42), (-42, 6, -6, 42), (6, -42, 42, -6), (-42, -42, -6, -6)]
@@ -49,3 +50,64 @@ def test_results_with_a_doubtful_pole_add_no_counts_or_conflicts(tmp_path, reaso
         assert {row["intersection"] for row in archive.read_rows(f"minutes/{table}")} == expected
     first, _ = archive.run_query("conflicts", "--rank=severity")
     assert int(first["intersection"]) == max(expected)
+
+
+def write_stages(directory, stages, last_sector=SECTOR):
+    """Return whether each stage is observed, which is a minute's rectangles and fault state.
+
+    Each minute has a new archiver, and results only of its own frames.
+    """
+    archive, flags = Archive(str(directory)), []
+    for index, (rectangles, has_fault) in enumerate(stages):
+        scene, frames = Scene(), range(MIDNIGHT + 600 * index, MIDNIGHT + 600 * (index + 1))
+        scene.add_user(frames[100], THROUGH)
+        for frame in range(frames.start - 300, frames.stop + 100):
+            scene.rectangles[frame, 0] = [(*item, 3)[:5] for item in rectangles]
+            scene.impairments[frame, 0] = [(0, ImpairmentReason.SILENT)] * has_fault
+        sector = last_sector if index == len(stages) - 1 else SECTOR
+        archive.write_period(scene.list_outcomes, frames, sector=sector)
+    for row in archive.read_rows("minutes/coverage"):
+        if row["intersection"] == 0:
+            flags.append(row["observes_vehicles"] and row["observes_pedestrians"])
+    return flags
+
+
+def test_fault_beside_buildings_that_hides_no_road_leaves_the_studies_observed(tmp_path):
+    stages = [(BUILDINGS, False), *[(BUILDINGS, True)] * 3]
+    assert write_stages(tmp_path, stages) == [True] * 4
+
+
+OUTER_LANE, CORNER, WEST_LEG = (10, 6, 42, 42), (14, 14, 42, 42), (-42, -18, -10, 18)
+PROVISIONAL_LANE = (*OUTER_LANE, 3 | PROVISIONAL_BIT)
+
+
+@pytest.mark.parametrize(
+    ("earlier_areas", "rectangles"),
+    [
+        pytest.param([[CORNER]], [OUTER_LANE], id="a lane beside a building"),
+        pytest.param([[CORNER], [OUTER_LANE]], [OUTER_LANE], id="a lane that was once observed"),
+        pytest.param([[], [OUTER_LANE]], [OUTER_LANE], id="everything was once observed"),
+        pytest.param([[PROVISIONAL_LANE]], [OUTER_LANE], id="a lane without traffic so far"),
+        pytest.param([[OUTER_LANE], [PROVISIONAL_LANE]], [OUTER_LANE], id="an undeclared sensor"),
+        pytest.param([[(*OUTER_LANE, 2)]], [OUTER_LANE], id="only pedestrians were hidden"),
+        pytest.param([[WEST_LEG]], [WEST_LEG], id="a leg that no sensor faces"),
+    ],
+)
+def test_fault_that_may_hide_a_road_beside_hidden_ground_is_unobserved(
+    tmp_path, earlier_areas, rectangles
+):
+    stages = [*((area, False) for area in earlier_areas), (rectangles, True)]
+    assert not write_stages(tmp_path, stages)[-1]
+
+
+def test_hidden_ground_is_forgotten_when_the_centre_moves(tmp_path):
+    first, second = SECTOR.intersections
+    moved = replace(SECTOR, intersections=(replace(first, latitude=first.latitude + 1e-4), second))
+    assert write_stages(tmp_path, [(BUILDINGS, False), (BUILDINGS, True)], moved) == [True, False]
+
+
+def test_damaged_file_of_hidden_ground_is_replaced(tmp_path):
+    (tmp_path / "hidden_ground").mkdir()
+    (tmp_path / "hidden_ground/shard-0.parquet").write_bytes(b"damaged")
+    stages = [(BUILDINGS, True), (BUILDINGS, False), (BUILDINGS, True)]
+    assert write_stages(tmp_path, stages) == [False, True, True]

@@ -15,10 +15,11 @@ from polefuse.archive.store import DamagedFileError, MissingFileError, Store
 from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.errors import InputError
 
-FORMAT_VERSION: Final = 3
+FORMAT_VERSION: Final = 4
+# Format 3 lacks hidden_ground.
 # A day that was merged in format 2 lacks OBSERVED_COUNT_COLUMNS.
 # Format 1 is like 2, or else has "sector" in its paths, and lacks episodes, legs and headings.
-_READABLE_VERSIONS: Final = (1, 2, FORMAT_VERSION)
+_READABLE_VERSIONS: Final = (1, 2, 3, FORMAT_VERSION)
 MANIFEST_PATH: Final = "archive.json"
 SUPERSEDED_DIRECTORY: Final = "superseded"
 FRAME_MS: Final = FRAME_PERIOD_NS // MILLISECOND_NS
@@ -77,6 +78,8 @@ _COLUMN_TYPES: Final = {
     | {"state": pa.string(), "observes_vehicles": pa.bool_(), "observes_pedestrians": pa.bool_()},
     "intersections": {"intersection": pa.int32(), "revision": pa.int64(), "name": pa.string()}
     | {"latitude": pa.float64(), "longitude": pa.float64(), "dashboard_url": pa.string()},
+    "hidden_ground": {"intersection": pa.int32(), "frame": pa.int64()}
+    | {"latitude": pa.float64(), "longitude": pa.float64(), "cells": pa.binary()},
 }
 _NULLABLE_COLUMNS: Final = ("post_encroachment_time_s", "entry_heading_deg", "exit_heading_deg")
 SCHEMAS: Final = {
@@ -199,6 +202,10 @@ def get_intersections_path(shard: int, revision: int, intersection: int | None =
 def get_map_path(shard: int) -> str:
     """The file has the map with which the shard was last archived."""
     return f"maps/{shard}.geojson"
+
+
+def get_hidden_ground_path(shard: int) -> str:
+    return f"hidden_ground/shard-{shard}.parquet"
 
 
 def list_intersection_files(store: Store) -> list[tuple[int, str]]:

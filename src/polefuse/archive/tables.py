@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Final
 
 import numpy as np
@@ -215,6 +215,7 @@ def build_coverage_table(
     intersections: Sequence[int],
     maps: Maps,
     history: LegHistory,
+    hidden_cells: Mapping[int, NDArray[np.bool_]],
     frames: range,
 ) -> Any:
     """Return the periods into which frames divide. Each gap has a row for all of intersections."""
@@ -222,7 +223,7 @@ def build_coverage_table(
     order = start + np.argsort(batch.results["intersection"][start:stop], kind="stable")
     ids, row_frames = batch.results["intersection"][order], batch.frames[order]
     keys, indices = np.unique(batch.results["intersection"], return_inverse=True)
-    areas = tabulate_crossing_areas(keys.tolist(), maps, history)
+    areas = tabulate_crossing_areas(keys.tolist(), maps, history, hidden_cells)
     reasons, masks = (
         batch.results["abstain_reason"][order],
         _find_observed_users(batch.results, batch.rectangles, areas, indices)[order],

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from polefuse.archive.compaction import compact_shard, upgrade_day
 from polefuse.archive.doubtful_rows import exclude_doubtful_rows
 from polefuse.archive.earlier_tracks import iterate_extended_trajectories
+from polefuse.archive.hidden_ground import update_hidden_ground
 from polefuse.archive.holes import HoleFinder, list_unit_holes
 from polefuse.archive.layout import (
     DAY_FRAMES,
@@ -70,7 +71,7 @@ def compile_archive_kernels() -> None:
     batch = decode_batch([(0, encode_rows(rows))], has_tokens=False)
     tracks = build_tracks(batch)
     build_track_table(tracks, range(0))
-    build_coverage_table(batch, [], [], {}, {}, range(0))
+    build_coverage_table(batch, [], [], {}, {}, {}, range(0))
     list_truncated_intersections(trajectories := build_trajectories(tracks), {}, range(0), 0)
     build_passage_table([(trajectories, tracks.intersections)], {}, {}, range(0))
     build_conflict_tables(batch, trajectories, {}, range(0))
@@ -168,11 +169,12 @@ class ShardWriter:
             self.store.update_file(get_map_path(shard.id), map_content)
             self._saved_map_content = map_content
 
+    def _get_current_centres(self) -> dict[int, Centre]:
+        return {item.id: Centre(item.latitude, item.longitude) for item in self.shard.intersections}
+
     def set_centres(self, centres: Mapping[int, Centre]) -> None:
         """Project the maps around centres, to which the results of the next minute refer."""
-        current = {
-            item.id: Centre(item.latitude, item.longitude) for item in self.shard.intersections
-        }
+        current = self._get_current_centres()
         earlier = {key: item for key, item in centres.items() if item != current.get(key, item)}
         if earlier != self._earlier_centres:
             self._maps = build_shard_maps(self.shard, self.map_content, earlier)[0]
@@ -307,7 +309,11 @@ class ShardWriter:
         intersections = [item.id for item in self.shard.intersections]
         if (history := self._leg_histories.get(unit.first_frame)) is None:
             history = read_leg_history(self.store, unit)
-        coverage = build_coverage_table(batch, gaps, intersections, self._maps, history, frames)
+        centres = self._get_current_centres() | self._earlier_centres
+        hidden_cells = update_hidden_ground(self.store, unit, batch, centres)
+        coverage = build_coverage_table(
+            batch, gaps, intersections, self._maps, history, hidden_cells, frames
+        )
         if unit != quarter:
             self._write_tracks(unit, build_track_table(tracks, frames), coverage)
         trajectories, window = build_trajectories(tracks), range(first_frame, missing_frames.stop)

@@ -73,11 +73,15 @@ def _mark_crosswalks(plan: IntersectionMap) -> NDArray[np.bool_]:
 
 
 def tabulate_crossing_areas(
-    intersections: Sequence[int], maps: Maps, history: Mapping[int, LegWeights]
+    intersections: Sequence[int],
+    maps: Maps,
+    history: Mapping[int, LegWeights],
+    hidden_cells: Mapping[int, NDArray[np.bool_]],
 ) -> NDArray[np.int16]:
     """Return summed-area tables: [intersection, is_incomplete, is_pedestrian, x, y].
 
     An element counts the area's cells below x - AREA_RADIUS_M and y - AREA_RADIUS_M.
+    hidden_cells are unobserved without a fault too, so a fault does not add them to an area.
     """
     size = len(_AXIS_M) + 1
     sums = np.zeros((len(intersections), len(_EXTENTS), 2, size, size), np.int16)
@@ -89,4 +93,7 @@ def tabulate_crossing_areas(
                 _mark_streets(vehicles, assumed if is_incomplete else shown),
                 _mark_streets(pedestrians, () if plan.crosswalks else assumed) | is_crosswalk,
             )
+        if key in hidden_cells:
+            usual, faulty = sums[index, :, :, 1:, 1:]
+            faulty[:] = np.where(hidden_cells[key], usual, faulty)
     return sums.cumsum(-1, np.int16).cumsum(-2, np.int16)
