@@ -107,6 +107,15 @@ def test_only_the_vehicles_that_cross_on_red_are_entries():
     assert [item.red_s for item in entries] == pytest.approx([0.3, 3.5], abs=0.11)
 
 
+@pytest.mark.parametrize("max_delay_s", [0.05, 0.1, 0.2])
+def test_entries_are_logged_when_results_precede_the_controller_s_answers(max_delay_s):
+    keys = [110, *range(130, 180, 7)]
+    signal = run_signal(join_traffic(*(cross_stop_line(key / 10, key) for key in keys)), 5)
+    signal.max_delay_s = max_delay_s
+    signal.run_until(23)
+    assert [item.object_id for item in list_entries(signal)] == keys[1:]
+
+
 def test_vehicle_that_stops_just_beyond_the_line_is_no_entry():
     moving = cross_stop_line(15)
     signal = run_signal(lambda t: moving(t) if t < 15.15 else [build_road_user("car", -11)], 21)
@@ -188,6 +197,21 @@ def test_queue_that_reaches_the_unobserved_area_is_truncated():
     area = UnobservedArea([(0, -200, 7, -126)], [], is_provisional=True)
     assert measure_queues(cars, unobserved_area_m=area)[0] == (110.5, 16, True)
     assert measure_queues(cars[:10], unobserved_area_m=area)[0] == (68.5, 10, False)
+
+
+@pytest.mark.parametrize(
+    ("hidden_m", "is_provisional", "expected"),
+    [
+        (12, False, (None, None, False)),
+        (12, True, (None, None, False)),
+        (1, False, (82.5, 12, False)),
+    ],
+)
+def test_queue_behind_an_unobserved_stop_line_is_unknown(hidden_m, is_provisional, expected):
+    cars = [build_road_user("car", -13.25 - 7 * index) for index in range(12)]
+    area = UnobservedArea([(-2, -10 - hidden_m, 3, 0)], [], is_provisional)
+    listed = [item for item in cars if item.y_m < -10 - hidden_m]
+    assert measure_queues(listed, unobserved_area_m=area) == [expected, (0, 0, False)]
 
 
 def test_long_tail_of_zeros_is_removed_and_a_carriage_return_is_quoted(tmp_path):

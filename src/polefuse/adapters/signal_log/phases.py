@@ -21,7 +21,7 @@ from polefuse.adapters.snmp_client import Exchange, SnmpClient
 
 POLL_INTERVAL_S: Final = 0.1
 # A change between two polls that are further apart has no usable time, and is not logged.
-_MAX_UNCERTAINTY_S: Final = 1.0
+MAX_UNCERTAINTY_S: Final = 1.0
 _KEPT_INTERVAL_COUNT: Final = 3
 _REQUIRED_COLUMNS: Final = (PhaseColumn.REDS, PhaseColumn.YELLOWS, PhaseColumn.GREENS)
 _RISING_CODES: Final = {
@@ -168,7 +168,7 @@ class PhasePoller:
     ) -> None:
         bits = {column: values.get(key, 0) & 0xFF for key, column in self._columns.items()}
         reds, yellows, greens = (bits[column] for column in _REQUIRED_COLUMNS)
-        if received_s - self._sent_s > _MAX_UNCERTAINTY_S:
+        if received_s - self._sent_s > MAX_UNCERTAINTY_S:
             self._changing_mask = self._red_mask = 0
         elif bits != self._bits:
             time_s = offset_s + (self._sent_s + self._received_s + sent_s + received_s) / 4

@@ -1,5 +1,6 @@
 """The length of the queue in each lane."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Final
@@ -24,15 +25,15 @@ _HEADWAY_S: Final = 2.0
 _MIN_UNOBSERVED_SHARE: Final = 0.1
 
 
-def _is_end_unobserved(
-    approach: Approach, lane: shapely.Geometry, length_m: float, area: UnobservedArea
-) -> bool:
-    """Return whether the queue's next vehicle could stand in the unobserved area."""
+def _measure_unobserved_share(
+    approach: Approach, lane: shapely.Geometry, area: UnobservedArea, start_m: float, stop_m: float
+) -> float:
+    """Return the share in area of the part of lane between two distances from the stop line."""
     if not area.vehicles:
-        return False
-    inner, outer = shapely.buffer(approach.stop_line, [length_m, length_m + 2 * _MAX_GAP_M])
-    behind = (lane & outer) - inner
-    return behind.area > 0 and compute_covered_share(behind, area.vehicles) > _MIN_UNOBSERVED_SHARE
+        return 0
+    inner, outer = shapely.buffer(approach.stop_line, [start_m, stop_m])
+    part = (lane & outer) - inner
+    return compute_covered_share(part, area.vehicles) if part.area > 0 else 0
 
 
 class QueueMeter:
@@ -64,7 +65,7 @@ class QueueMeter:
             if compute_covered_share(visible, area.vehicles) > max_share:
                 yield QueueLength(time_s, *names, None, None, False)
                 continue
-            length_m, count, reach_m = 0.0, 0, _MAX_GAP_M
+            length_m, count, rear_m, reach_m = 0.0, 0, 0.0, _MAX_GAP_M
             for front_m, item in vehicles:
                 speed_m_s = abs(complex(item.vx_m_s, item.vy_m_s))
                 if front_m > reach_m + _HEADWAY_S * speed_m_s:
@@ -73,8 +74,14 @@ class QueueMeter:
                 reach_m = max(reach_m, rear_m + _MAX_GAP_M + _HEADWAY_S * speed_m_s)
                 if speed_m_s < _MAX_QUEUED_SPEED_M_S:
                     length_m, count = max(length_m, rear_m), count + 1
+            measure_share = functools.partial(_measure_unobserved_share, approach, visible, area)
+            # A long lane can be mostly observed, but not where its queue is or would begin.
+            part_m = (0, length_m) if count else (rear_m, reach_m)
+            if measure_share(*part_m) > max_share:
+                yield QueueLength(time_s, *names, None, None, False)
+                continue
             is_truncated = bool(count) and (
                 length_m > end_m - _MAX_GAP_M / 2
-                or _is_end_unobserved(approach, visible, length_m, area)
+                or measure_share(length_m, length_m + 2 * _MAX_GAP_M) > _MIN_UNOBSERVED_SHARE
             )
             yield QueueLength(time_s, *names, round(length_m, 1), count, is_truncated)

@@ -2,6 +2,7 @@
 
 import cmath
 import math
+from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Final
@@ -12,7 +13,7 @@ from polefuse.adapters.signal_log.approach_traffic import (
     pair_with_approaches,
     select_vehicles,
 )
-from polefuse.adapters.signal_log.phases import RedIntervals
+from polefuse.adapters.signal_log.phases import MAX_UNCERTAINTY_S, RedIntervals
 from polefuse.adapters.signal_log.records import RedLightEntry
 from polefuse.adapters.zones import (
     MIN_MOVING_SPEED_M_S,
@@ -51,9 +52,18 @@ class RedLightMonitor:
     def __init__(self, geometry: IntersectionMap, reds: RedIntervals) -> None:
         self._map, self._reds = geometry, reds
         self._tracks: dict[int, _Track] = {}  # by object ID
+        self._pending_results = deque[Result]()
 
     def add_result(self, result: Result) -> Iterator[RedLightEntry]:
-        """Yield the entries whose movement has become clear, or whose vehicle is lost."""
+        """Yield the entries whose movement has become clear, or whose vehicle is lost.
+
+        A result precedes the answer to the next poll, so it waits until that must have arrived.
+        """
+        (pending := self._pending_results).append(result)
+        while abs(result.capture_time_ms - pending[0].capture_time_ms) >= 1000 * MAX_UNCERTAINTY_S:
+            yield from self._follow_vehicles(pending.popleft())
+
+    def _follow_vehicles(self, result: Result) -> Iterator[RedLightEntry]:
         time_s, tracks = result.capture_time_ms / 1000, self._tracks
         for key in [key for key, item in tracks.items() if time_s - item.seen_s > _LOSS_TIMEOUT_S]:
             if (track := tracks.pop(key)).entry and track.has_entered:
