@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import threading
 from types import SimpleNamespace
 
 import msgspec
@@ -81,6 +82,29 @@ def test_map_arrives_while_the_first_replica_is_behind():
             await wait_until(lambda: site.maps[-1].zones)
 
     asyncio.run(add_zone())
+
+
+def test_maps_arrive_and_are_later_saved_in_order_while_the_disk_stalls(monkeypatch):
+    async def save_maps():
+        (site := Site()).save_map(1, [])
+        try:
+            async with follow_site(site):
+                for revision, features in ((2, [ZONE]), (3, [])):
+                    site.save_map(revision, features)
+                    await wait_until(lambda count=revision: len(site.maps) == count)
+        finally:
+            has_recovered.set()
+        await wait_until(lambda: len(contents) == 3)
+        assert contents[-1] == site.documents["a"]
+
+    def replace_file(path, content):
+        has_recovered.wait()
+        contents.append(content)
+
+    has_recovered, contents = threading.Event(), []
+    map_follower._copy_writer.submit(int).result()  # Earlier tests may still be saving.
+    monkeypatch.setattr(map_follower, "replace_file", replace_file)
+    asyncio.run(save_maps())
 
 
 def test_zones_get_a_moved_centre_together_with_the_results():

@@ -7,6 +7,7 @@ import itertools
 import os
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final, NoReturn
 
@@ -31,6 +32,8 @@ _CENTRE_INTERVAL_S: Final = 0.3
 _CENTRE_LEAD_FRAMES: Final = 10
 _READ_ERRORS: Final = (RequestError, InputError, msgspec.DecodeError, *TRANSIENT_ERRORS)
 _decode_document: Final = msgspec.json.Decoder(IntersectionDocument).decode
+# One thread keeps the order of the revisions, and a stalled disk from filling the default executor.
+_copy_writer: Final = ThreadPoolExecutor(1, "map-copies")
 
 
 class _Header(msgspec.Struct):
@@ -46,6 +49,11 @@ def _get_copy_path(settings: ControllerSettings) -> Path:
     directory = os.environ.get("STATE_DIRECTORY") or platformdirs.user_state_dir("polefuse")
     name = hashlib.sha256(repr(settings.keys).encode()).hexdigest()[:32]
     return Path(directory, "controller-maps", f"{name}.json")
+
+
+def _save_copy(path: Path, content: bytes) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    replace_file(path, content)
 
 
 class MapFollower:
@@ -70,7 +78,6 @@ class MapFollower:
         self._context: MapContext | None = None  # of the newest answer
         self._document: IntersectionDocument | None = None
         self._result_centre: Centre | None = None
-        self._save_lock = asyncio.Lock()  # It keeps the order of the revisions.
 
     def set_result_frame(self, frame: int) -> None:
         """Call this before each result is used. It applies a centre that starts with that frame."""
@@ -151,10 +158,15 @@ class MapFollower:
                 f"detector zone(s) and {strategy_count} approach(es) with a priority_strategy"
             )
             try:
-                async with self._save_lock:
-                    await asyncio.to_thread(self._save_copy, content)
-            except (OSError, RuntimeError) as error:
-                self._report(f"has no saved map for a start while no node answers: {error}")
+                path, loop = _get_copy_path(self._settings), asyncio.get_running_loop()
+                saving = loop.run_in_executor(_copy_writer, _save_copy, path, content)
+                saving.add_done_callback(lambda item: self._report_save_error(item.exception()))
+            except RuntimeError as error:
+                self._report_save_error(error)
+
+    def _report_save_error(self, error: BaseException | None) -> None:
+        if error:
+            self._report(f"has no saved map for a start while no node answers: {error}")
 
     def _project_document(self) -> IntersectionMap | None:
         assert self._document is not None
@@ -173,7 +185,3 @@ class MapFollower:
             geometry, replace(context, latitude=centre.latitude, longitude=centre.longitude)
         )
         return geometry
-
-    def _save_copy(self, content: bytes) -> None:
-        (path := _get_copy_path(self._settings)).parent.mkdir(parents=True, exist_ok=True)
-        replace_file(path, content)
