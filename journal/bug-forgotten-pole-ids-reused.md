@@ -27,3 +27,5 @@ as they already did for intersections, and the default must be the one that give
 A sector's ID is the offset of its UDP port. A range per generation would open ports thousands above the documented ones, among the ephemeral ports and those of other services, and no smaller gap is safe, since nothing says how many sectors were forgotten.
 A reused sector ID gives no wrong answer: results, tokens and imports go by intersection, and [the archive](bug-refill-deletes-another-sector.md) keeps both. But forgotten sectors that are repeated in another order get other ports,
 and their poles are silent until they have the new files (`keeps_its_port`, expected to fail).
+
+A column for the former sector ID was considered, and not built. It cannot help once a new sector has taken that port, which is the tested case. A key file also names the shard and its three servers, which follow from the order of the additions too.

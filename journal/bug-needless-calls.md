@@ -1,6 +1,6 @@
 # Needless calls and requests
 
-**Found by** a model's review: rows K37 to K39. None is fixed, since every rule that we tried also costs real calls.
+**Found by** a model's review: rows K37 to K39. The first two are open, since every rule that we tried also costs real calls.
 
 ## Coasting tracks, and fixed detections
 
@@ -23,7 +23,8 @@ The last rule would end the constant call of a fixed false detection or a parked
 
 ## A dead adapter's priority request
 
-A new process leaves a request open for `max_standing_s` while a bus stands on the approach. With the 5 s of the startup instead, the request beside a parked bus ends in time. But a returning primary then cancels the standby's request for a bus at the red light, and `test_returning_primary_continues_the_standby_s_request` fails.
-The request's key names no bus. The history would show whether the bus has already stood for `max_standing_s`; that is untried.
+A new process left a request open for `max_standing_s` while a bus stands on the approach. With the 5 s of the startup instead, the request beside a parked bus ends in time. But a returning primary then cancels the standby's request for a bus at the red light, and `test_returning_primary_continues_the_standby_s_request` fails.
+The request's key names no bus. **Fixed** by the history: if its first result has a bus, a new process reads six saved results from the last `max_standing_s`, beside its detector calls. The time for which the bus has stood within 1.5 m counts towards the limit.
+Without an answer, and after a stall of the process, it waits as before.
 
-**Tests.** Expected failures: `coasts_into_a_zone`, `fixed_detection` and `beside_a_parked_bus`.
+**Tests.** Expected failures: `coasts_into_a_zone` and `fixed_detection`. `beside_a_parked_bus` passes.

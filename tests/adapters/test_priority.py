@@ -1,12 +1,15 @@
 """Bus priority against a simulated controller, in virtual time."""
 
+import asyncio
 import struct
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from polefuse.adapters.controller_file import PrioritySettings
+from polefuse.adapters.events import read_standing_times
 from polefuse.adapters.signal_log.records import Event
 from polefuse.results.schema import UnobservedArea
 from polefuse.simulation.signals.timing import Interval
@@ -14,11 +17,11 @@ from tests.support.adapters.virtual_signal import (
     START_S,
     VirtualSignal,
     build_context,
+    build_frame,
     build_road_user,
     drive_north,
     join_traffic,
 )
-from tests.support.known_issues import mark_known_issue
 from tests.support.maps import build_feature, build_map, build_rectangle, build_south_approach
 
 FEATURES = build_south_approach(phase=4, priority_strategy=4)
@@ -245,12 +248,46 @@ def test_new_adapter_keeps_its_predecessor_s_request_only_until_a_timeout(later_
     assert not signal.controller.priority.rows
 
 
-@mark_known_issue("a new process cannot tell a parked bus from one that waits for its priority")
+def read_history(signal, first_saved_s=-60):
+    """Let the primary read the saved results, as it does at its first result."""
+
+    def build_result(time_s):
+        return build_frame(signal.list_objects(time_s), time_s)
+
+    async def get_result(intersection, frame):
+        if (time_s := signal.time_s + (frame - result.frame) / 10) < first_saved_s:
+            raise TimeoutError
+        return build_result(time_s)
+
+    result, client = build_result(signal.time_s), SimpleNamespace(get_result=get_result)
+    asyncio.run(read_standing_times(client, signal.sessions["primary"].buses, result))
+
+
 def test_dead_adapter_s_request_ends_promptly_beside_a_parked_bus():
     parked = [build_road_user("bus", -50, object_id=2)]
     signal = run_signal(lambda time_s: parked + BUS(time_s) * (time_s < 8), 8)
     apply_fault(signal, "restart", 1)
+    read_history(signal)
     signal.run_until(15)
+    assert not signal.controller.priority.rows
+
+
+@pytest.mark.parametrize(
+    ("stop_s", "first_saved_s", "end_s"), [(8, -60, 39), (-7, -60, 24), (-60, -2, 29), (-60, 9, 39)]
+)
+def test_predecessor_s_request_stays_until_its_bus_has_stood_for_the_limit(
+    stop_s, first_saved_s, end_s
+):
+    def list_objects(time_s):
+        waiting = build_road_user("bus", -50 - 5 * max(stop_s - time_s, 0), object_id=2)
+        return [waiting] + BUS(time_s) * (time_s < 8)
+
+    signal = run_signal(list_objects, 8)
+    apply_fault(signal, "restart", 1)
+    read_history(signal, first_saved_s)
+    signal.run_until(end_s - 0.5)
+    assert signal.list_open_strategies() == [4]
+    signal.run_until(end_s + 0.5)
     assert not signal.controller.priority.rows
 
 

@@ -68,9 +68,9 @@ class ControllerSession:
         if options.report_record:
             self._recorder = SignalRecorder(self.bank, options.report_record, now_s)
         self._pollers: dict[int, PhasePoller] = {}  # by group
-        self._buses: BusTracker | None = None
+        self.buses: BusTracker | None = None
         if settings.priority:
-            self._buses = BusTracker(
+            self.buses = BusTracker(
                 settings.priority, self._find_lateness_s if options.adherence else None, now_s
             )
         self._requesters: dict[int, PriorityRequester] = {}  # by strategy
@@ -83,7 +83,7 @@ class ControllerSession:
 
     @property
     def needs_map(self) -> bool:
-        return bool(self.settings.zones is None or self._buses or self._recorder)
+        return bool(self.settings.zones is None or self.buses or self._recorder)
 
     @property
     def has_heartbeat(self) -> bool:
@@ -137,10 +137,10 @@ class ControllerSession:
             self._set_groups({(phase - 1) // PHASES_PER_GROUP + 1 for phase in geometry.phases})
             if self._recorder:
                 self._recorder.set_map(geometry, self._queues)
-        if self._buses and (settings := self.settings.priority):
-            self._buses.set_map(geometry)
+        if self.buses and (settings := self.settings.priority):
+            self.buses.set_map(geometry)
             # The requester of a strategy that has left the map stays, to withdraw its request.
-            for strategy in sorted(self._buses.strategies - self._requesters.keys()):
+            for strategy in sorted(self.buses.strategies - self._requesters.keys()):
                 report_change = functools.partial(self._record_priority, strategy)
                 self._requesters[strategy] = PriorityRequester(
                     settings, strategy, self.client, self._options.is_standby, report_change
@@ -153,8 +153,8 @@ class ControllerSession:
         self.bank.add_result(result, unix_s, now_s)
         if result.status == "result":
             self._newest = result, unix_s, now_s
-            if self._buses and math.isfinite(age_s := compute_age_s(result, unix_s)):
-                self._buses.add_result(result, now_s - age_s)
+            if self.buses and math.isfinite(age_s := compute_age_s(result, unix_s)):
+                self.buses.add_result(result, now_s - age_s)
         if self._recorder:
             self._recorder.add_result(result)
 
@@ -166,8 +166,8 @@ class ControllerSession:
         """Queue the datagrams that are due, and return the monotonic time of the next call."""
         self._unix_s, due_s, is_suspended = unix_s, now_s + _MAX_TIMER_S, now_s < self.resume_s
         if now_s - self._advanced_s > _MAX_STALL_S:
-            if self._buses:
-                self._buses.begin_startup(now_s)
+            if self.buses:
+                self.buses.begin_startup(now_s)
             self._discard_requests()
         self._advanced_s = now_s
         if self._recorder:
@@ -187,8 +187,8 @@ class ControllerSession:
         for poller in self._pollers.values() if is_recording or is_heartbeat else ():
             interval_s = POLL_INTERVAL_S if is_recording else HEARTBEAT_INTERVAL_S
             due_s = min(due_s, poller.send_poll(interval_s, is_heartbeat, now_s, unix_s))
-        if self._buses:
-            self._request_priority(self._buses, unix_s, now_s)
+        if self.buses:
+            self._request_priority(self.buses, unix_s, now_s)
         return due_s
 
     def _discard_requests(self) -> None:

@@ -3,9 +3,10 @@
 import asyncio
 import logging
 from collections.abc import AsyncGenerator, Collection
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Final
 
+from polefuse.adapters.priority.buses import BusTracker
 from polefuse.client import Client, Gap, RequestError, Result, Unavailable
 from polefuse.client.connection import TRANSIENT_ERRORS
 from polefuse.constants import FRAMES_PER_SECOND
@@ -46,6 +47,16 @@ async def fetch_earlier_area(client: Client, result: Result, age_s: float) -> Un
         return None
     except TRANSIENT_ERRORS:
         return result.get_unobserved_area()
+
+
+async def read_standing_times(client: Client, buses: BusTracker, result: Result) -> None:
+    """Give buses those results before result, its first one, that the site serves."""
+    earlier_results = []
+    with suppress(InputError, *TRANSIENT_ERRORS):
+        for frame in buses.list_earlier_frames(result):
+            async with asyncio.timeout(_HISTORY_TIMEOUT_S):
+                earlier_results.append(await client.get_result(result.intersection, max(frame, 0)))
+    buses.add_earlier_results(result, earlier_results)
 
 
 async def verify_intersections(client: Client, ids: Collection[int]) -> None:

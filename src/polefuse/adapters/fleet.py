@@ -18,7 +18,7 @@ from prometheus_client.registry import Collector
 
 from polefuse.adapters.controller_file import ControllerSettings, LeaseKey
 from polefuse.adapters.controller_session import SessionOptions
-from polefuse.adapters.events import fetch_earlier_area, follow_intersection
+from polefuse.adapters.events import fetch_earlier_area, follow_intersection, read_standing_times
 from polefuse.adapters.fleet_metrics import FleetCollector
 from polefuse.adapters.map_follower import MapFollower
 from polefuse.adapters.ntcip import ControllerDriver
@@ -139,6 +139,7 @@ class _FleetMember:
             tasks.create_task(self._maps.follow_centre(client, key))
         age_s = self.driver.settings.no_activity_s
         needs_history = 0 < age_s < math.inf  # That time has begun before this process.
+        buses = self.driver.session.buses  # until the first result
         async with contextlib.aclosing(follow_intersection(client, key)) as events:
             async for event in events:
                 if isinstance(event, Result):
@@ -148,6 +149,9 @@ class _FleetMember:
                 if needs_history and isinstance(event, Result) and event.status == "result":
                     needs_history, bank = False, self.driver.session.bank
                     bank.earlier_area = await fetch_earlier_area(client, event, age_s)
+                if buses and isinstance(event, Result) and event.status == "result":
+                    tasks.create_task(read_standing_times(client, buses, event))
+                    buses = None
                 yield event
 
     def _set_map(self, geometry: IntersectionMap, context: MapContext) -> None:

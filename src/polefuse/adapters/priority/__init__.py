@@ -42,8 +42,8 @@ The key does not name the bus, so any adapter can continue or withdraw another's
   repeated.
 - An adapter that starts, takes over or regains contact cancels the request of each strategy without
   a bus, twice. After a start or a stall, it first waits for 12 results, but at most 5 s. While a
-  bus has stood on the approach since then, it leaves the request as it is, for at most
-  `max_standing_s`.
+  bus has stood on the approach since then, it leaves the request as it is, until that bus
+  has stood for `max_standing_s`. A new process reads from saved results how long it has stood.
 - An active standby waits 1 to 2.4 s before a request, because a primary that it cannot reach may be
   making the same one. Repeated attempts take turns: the primary has the even seconds, and the
   standby the odd ones. That holds for round trips up to 0.5 s.

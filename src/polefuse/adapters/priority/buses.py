@@ -2,13 +2,14 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
 from polefuse.adapters.ambiguity import exclude_ignored, exclude_unobserved
 from polefuse.adapters.controller_file import PrioritySettings
 from polefuse.adapters.zones import MIN_MOVING_SPEED_M_S, measure_closing_speed_m_s
+from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.maps.geometry import Approach, IntersectionMap
 from polefuse.results.schema import DetectedObject, Result
 
@@ -26,6 +27,8 @@ _LATENESS_CHECK_INTERVAL_S: Final = 1.0
 # A new process needs this many results to find the bus for which another process has a request.
 _STARTUP_RESULT_COUNT: Final = 12
 _STARTUP_TIMEOUT_S: Final = 5.0  # for those results, and for the first content of the feeds
+# This many earlier results show since when a bus has stood within _MAX_STANDING_DRIFT_M.
+_EARLIER_RESULT_COUNT, _MAX_STANDING_DRIFT_M = 6, 1.5
 
 # Returns the seconds by which a bus on an approach is behind its schedule, or None if unknown.
 LatenessSource = Callable[[Approach, DetectedObject], float | None]
@@ -89,6 +92,27 @@ class BusTracker:
     def begin_startup(self, now_s: float) -> None:
         """Record that this process may have missed the results before now_s."""
         self._startup_s, self._result_count = now_s, 0
+        self._standing_times_s: dict[int, float] = {}  # by object ID, up to the startup
+
+    def list_earlier_frames(self, result: Result) -> list[int]:
+        """Return the frames for add_earlier_results, newest first. result is the first one."""
+        if not any(item.class_name == "bus" for item in result.objects):
+            return []
+        step = math.ceil(self._settings.max_standing_s * FRAMES_PER_SECOND / _EARLIER_RESULT_COUNT)
+        return [result.frame - step * (index + 1) for index in range(_EARLIER_RESULT_COUNT)]
+
+    def add_earlier_results(self, result: Result, earlier_results: Sequence[Result]) -> None:
+        """Record for how long the objects of result have stood, up to their first absence."""
+        positions_m = {item.id: complex(item.x_m, item.y_m) for item in result.objects}
+        for earlier in earlier_results:
+            positions_m = {
+                item.id: positions_m[item.id]
+                for item in earlier.objects
+                if abs(positions_m.get(item.id, math.inf) - complex(item.x_m, item.y_m))
+                <= _MAX_STANDING_DRIFT_M
+            }
+            age_s = (result.frame - earlier.frame) / FRAMES_PER_SECOND
+            self._standing_times_s |= dict.fromkeys(positions_m, age_s)
 
     def is_demand_unknown(self, strategy: int, now_s: float) -> bool:
         """Return whether a process that has followed the results for longer may have a demand."""
@@ -97,12 +121,16 @@ class BusTracker:
         if is_starting and self._result_count < _STARTUP_RESULT_COUNT:
             return True
         # A bus that has stood since the startup is not admitted here, but may have been before.
-        return (is_starting or elapsed_s < self._settings.max_standing_s) and any(
+        remaining_s = self._settings.max_standing_s - elapsed_s
+        return (is_starting or remaining_s > 0) and any(
             bus.strategy == strategy
             and not bus.is_admitted
-            and (is_starting or bus.checked_s == -math.inf)
+            and (
+                is_starting
+                or (bus.checked_s == -math.inf and self._standing_times_s.get(key, 0) < remaining_s)
+            )
             and now_s - bus.seen_s < _LOSS_TIMEOUT_S
-            for bus in self._buses.values()
+            for key, bus in self._buses.items()
         )
 
     def set_map(self, geometry: IntersectionMap) -> None:
