@@ -400,3 +400,7 @@ No second reader has seen the test changes after ee86ac6c. Those remove the test
 
 - `stops_receiving_soon` moved from `known_issues/` to `tests/replication/test_site_changes.py`, unchanged.
 - `test_intersection_added_during_a_blocked_move_lacks_no_later_frame` became a second seed of `..._is_served_within_5_s`, since it is the same bug. The assertion is unchanged.
+
+- `two_shards_list` moved to `archive/test_close_shards.py`, with more assertions. `beside_a_parked_bus` passes with its old assertion; its new adapter now reads the saved results, as a real one does.
+- `fault_beside_buildings` moved to `archive/test_observed_ground.py`, with nearer buildings on all four corners and a new archiver for each minute. The expected failure of that name now has learned coverage.
+- `test_archive_of_another_site_or_format_is_refused` uses format 99, since 4 now exists.
