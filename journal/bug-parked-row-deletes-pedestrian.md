@@ -7,7 +7,7 @@
 **Fix.** Each sensor keeps the positions of its two-wheelers in 24 images, at least 0.3 s apart. One is parked if half of those images have one within 0.6 m of it. The 2 m count from the last image with a parked one, and a rider who moves 2.5 m with only parked ones has dismounted.
 We had expected to need tracks of the two-wheelers. We did not build those, since a scatter of 0.3 m would swap the tracks of a row, and the share needs no identity.
 
-The benchmark showed **a second bug**: of two cyclists abreast, the nearer rider's box projects onto the other's bicycle. Pairing by the least distance took that pair first, and the far rider became a pedestrian. The pairing is now an assignment with the most pairs.
+The benchmark showed **a second bug**: of two cyclists abreast, the nearer rider's box projects onto the other's bicycle. Pairing by the least distance took that pair first, and the far rider became a pedestrian. Augmenting paths now complete the pairing. SciPy did that first, but the pole's distribution must not need it.
 
 `python -m benchmarks.riders` gives the percentage of wrong sightings, before and after, on 20 seeds that were not used for tuning. In the four rows of parked two-wheelers, a pedestrian is deleted. In the other scenes, a rider becomes a pedestrian, mostly in the images that lack the bicycle's box.
 
@@ -30,7 +30,7 @@ The benchmark showed **a second bug**: of two cyclists abreast, the nearer rider
 | A share of 0.7, or 0.6 | At 0.3 m of scatter, 30% and 10% of the sightings behind a row were still deleted, and 85% and 63% after parking. With 0.5, 10% and 43%. |
 | No preference for a two-wheeler that is not parked | A cyclist who rode along a row was paired with the row, and was a pedestrian in 10% of the sightings instead of 0.1%. |
 
-**Cost.** In a slow or endless file, up to 1.3 more of 100 riders' sightings are pedestrians. The agent imports `scipy.optimize`, which takes about 0.3 s.
+**Cost.** In a slow or endless file, up to 1.3 more of 100 riders' sightings are pedestrians. An image with ten people takes 0.4 ms instead of 0.35.
 A person whose box lands within 0.7 m of a two-wheeler is still its rider in that image, and so is one who dismounts and stays behind their own.
 
 **Tests.** `test_person_who_walks_behind_a_row`, `test_rider_who_parks` and `test_rider_whose_box_projects` in `tests/pole/test_labels.py`. The tester models' earlier scenes were rerun on real processes, with no deleted pedestrian and no rider or driver as a pedestrian.

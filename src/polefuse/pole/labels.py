@@ -11,7 +11,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.optimize import linear_sum_assignment
 
 from polefuse.codec.detection_tokens import CLASS_SIZES_M, Detections
 from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN, TRUCK
@@ -31,8 +30,8 @@ _TWO_WHEELER_RADIUS_M: Final = 0.6
 # are across the line of sight, and along it as a share of the range.
 _MAX_RIDER_OFFSET_M: Final = 0.7
 _MAX_RIDER_RANGE_SHARE: Final = 0.08
-# Costs beside a pair's squared distance. A rider passes parked two-wheelers on one that is not.
-_PARKED_COST_M2, _UNPAIRED_COST_M2 = 1e3, 1e6
+# Added to a pair's distance, since a rider passes parked two-wheelers on one that is not parked.
+_PARKED_COST_M: Final = 100.0
 # By class, the length that a body of unknown size surely covers. A pickup is a truck to a detector.
 _MIN_LENGTHS_M: Final = np.array([3.5, 5.0, 6.0, 1.8, 0.6])
 # A vehicle box with a score this far below a pedestrian's may itself be the false one.
@@ -127,14 +126,38 @@ def _mark_possible_riders(people: Detections, two_wheelers: Detections) -> NDArr
     return np.asarray(np.hypot(along_m, offsets_m.imag) < _MAX_RIDER_OFFSET_M)
 
 
-def _pair_riders(is_possible: NDArray[np.bool_], costs: NDArray[np.float64]) -> NDArray[np.bool_]:
-    """Return [person, two-wheeler]: the most pairs of is_possible, with the least total cost.
+def _pair_riders(is_possible: NDArray[np.bool_], costs_m: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Return [person, two-wheeler]: the most pairs of is_possible, preferring low costs_m.
 
-    Of two cyclists abreast, the nearer one's box can project onto the other's bicycle.
+    Of two cyclists abreast, the nearer one's box can project onto the other's bicycle, so greedy
+    pairs are completed by augmenting paths. The pole's distribution has no SciPy for that.
     """
-    is_rider = np.zeros(costs.shape, np.bool_)
-    is_rider[linear_sum_assignment(np.where(is_possible, costs, _UNPAIRED_COST_M2))] = True
-    return is_rider & is_possible
+    options: dict[int, list[int]] = {}  # by person, the two-wheelers by ascending cost
+    riders: dict[int, int] = {}  # by two-wheeler
+    paired: set[int] = set()
+    visited: set[int] = set()
+    pairs = np.argwhere(is_possible)[np.argsort(costs_m[is_possible], kind="stable")]
+    for person, two_wheeler in pairs.tolist():
+        options.setdefault(person, []).append(two_wheeler)
+        if person not in paired and two_wheeler not in riders:
+            riders[two_wheeler] = person
+            paired.add(person)
+
+    def assign_two_wheeler(person: int) -> bool:
+        for two_wheeler in options[person]:
+            if two_wheeler not in visited:
+                visited.add(two_wheeler)
+                if two_wheeler not in riders or assign_two_wheeler(riders[two_wheeler]):
+                    riders[two_wheeler] = person
+                    return True
+        return False
+
+    for person in options:
+        if person not in paired and assign_two_wheeler(person):
+            visited.clear()
+    is_rider = np.zeros_like(is_possible)
+    is_rider[list(riders.values()), list(riders)] = True
+    return is_rider
 
 
 def _mark_occupants(
@@ -154,7 +177,7 @@ def _mark_occupants(
     is_near = _mark_covered(people, vehicles, CLASS_SIZES_M[0])
     is_parked = (is_possible | is_near).any(axis=0) & may_ride[1]
     is_parked[is_parked] = history.mark_parked(vehicles["position_m"][is_parked])
-    is_rider = _pair_riders(is_possible, np.abs(offsets_m) ** 2 + _PARKED_COST_M2 * is_parked)
+    is_rider = _pair_riders(is_possible, np.abs(offsets_m) + _PARKED_COST_M * is_parked)
     is_certain = _mark_covered(people, vehicles, _MIN_LENGTHS_M)
     is_certain |= is_rider & (np.abs(offsets_m) < _MAX_RIDER_OFFSET_M)
     vehicles_m = np.full(len(people), math.nan, np.complex128)
