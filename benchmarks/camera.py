@@ -102,7 +102,9 @@ def main() -> None:
     model, encoder = camera.calibration.model, DetectionEncoder(load_bundle("detections"), 0)
     session = detector._session = TimedSession(detector._session)
     box_lists, locate_boxes = [], camera.locate_boxes
-    camera.locate_boxes = lambda boxes: box_lists.append(boxes) or locate_boxes(boxes)
+    camera.locate_boxes = lambda boxes, time_s: (
+        box_lists.append(boxes) or locate_boxes(boxes, time_s)
+    )
     truth, area = read_truth(arguments.recordings, arguments.pole)
     images, cpu_times_s = defaultdict(list), []  # by method, and whether they are scored
     frames = av.open(settings.source).decode(video=0)

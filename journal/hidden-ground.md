@@ -129,3 +129,6 @@ Pixelated masks, white ones, and those under 0.4% of the image are not looked fo
 | New shadow and sway | 4 (0) | 1 (1) | 3 (1) | 3 (3) | 1 (1) |
 | New shadow and shift | 15 (0) | 1 (1) | 5 (1) | 0 (0) | 1 (1) |
 | The nine other changes without a cover, of 360 | 8 (7) | 8 (8) | 8 (8) | 7 (8) | 7 (8) |
+
+On 16 new seeds per background, a running agent found 109 of 240 covers instead of 107, and a starting one 79 instead of 37. Shadows with sway or shift withdrew 5 of 160 scenes instead of 33.
+The nine other changes withdrew 19 of 720 instead of 17, and at a start 12 instead of 10.

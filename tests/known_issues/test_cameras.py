@@ -30,7 +30,7 @@ def test_grey_textured_cover_is_unobserved(tmp_path):
 
 
 @mark_known_issue("a box does not show the heading of the bus, and so where its front is")
-def test_driver_of_a_bus_is_no_pedestrian(tmp_path):
+def test_driver_of_a_bus_that_has_not_moved_is_no_pedestrian(tmp_path):
     bus_m, heading_rad = 26 + 0j, 2.5
     driver_m = bus_m + (5 + 0.6j) * np.exp(1j * heading_rad)
     pixels = project_points(

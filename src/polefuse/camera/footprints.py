@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from polefuse.camera.geometry import CameraModel, Floats
 from polefuse.camera.settings import MAX_RANGE_M
 from polefuse.codec.detection_tokens import CLASS_SIZES_M
-from polefuse.constants import BUS, CYCLIST, PEDESTRIAN
+from polefuse.constants import CYCLIST
 from polefuse.jit import internal_kernel, kernel
 from polefuse.pole.labels import Role, get_label
 
@@ -30,10 +30,9 @@ _SHAPES: Final = np.array(
         [1.72, 0.40, 0.30, 0.08],
     ]
 )
+CLASS_HEIGHTS_M: Final = _SHAPES[:, 0]
 _BICYCLE_HEIGHT_M: Final = 1.15  # its rider has another box
 _WAIST_HEIGHT_SHARE: Final = 0.6
-# Of an occupant, the windows show the head and the chest, near the middle of the vehicle.
-_MAX_OCCUPANT_HEIGHT_M, _HEAD_HEIGHT_SHARE, _CABIN_RADIUS_M = 0.9, 0.85, 1.3
 _CORNERS: Final = np.array([1 + 1j, -1 + 1j, -1 - 1j, 1 - 1j]) / 2
 _HEADINGS: Final = np.exp(1j * np.pi * np.arange(8) / 8)
 # The noise of an edge: in pixels of the detector's input, and as a share of the box's size.
@@ -174,42 +173,6 @@ def _fit_bodies(problem: _Problem) -> tuple[Floats, Floats]:
     offsets_m = states[..., :2] - centres_m[:, None]
     spreads_m2 = covariances[..., :2, :2] + offsets_m[..., None] * offsets_m[..., None, :]
     return centres_m, np.einsum("bh,bhij->bij", shares, spreads_m2)
-
-
-def find_occupants(
-    model: CameraModel, boxes_px: Floats, names: Sequence[str], centres_m: Floats, scores: Floats
-) -> NDArray[np.bool_]:
-    """Return which of boxes_px [box, 4] show a person inside a likely motor vehicle.
-
-    Such a box lies within the vehicle's, is too short for a person who stands where it projects,
-    and has its line of sight through the cabin.
-    """
-    labels = list(map(get_label, names))
-    is_occupant = np.zeros(len(labels), np.bool_)
-    people = [index for index, label in enumerate(labels) if label.class_index == PEDESTRIAN]
-    vehicles = [
-        index
-        for index, label in enumerate(labels)
-        if label.role is Role.ROAD_USER and label.class_index <= BUS and scores[index] >= 0.5
-    ]
-    if not (people and vehicles):
-        return is_occupant
-    person_px, vehicle_px = boxes_px[people], boxes_px[vehicles]
-    is_within = ((person_px[:, None] - vehicle_px) * _EDGE_SIGNS <= 0).all(axis=2)
-    camera_m, height_m = model.position_m[:2], model.position_m[2]
-    columns = person_px[:, ::2].mean(axis=1)
-    tops_m, bottoms_m = (
-        model.locate_pixels(np.column_stack([columns, person_px[:, edge]])) - camera_m
-        for edge in (1, 3)
-    )
-    heights_m = height_m * (1 - np.hypot(*bottoms_m.T) / np.hypot(*tops_m.T))
-    # Where the line of sight to the box's top has the height of a head below each vehicle's roof.
-    roofs_m = _SHAPES[[labels[index].class_index for index in vehicles], 0]
-    heads_m = camera_m + tops_m[:, None] * (1 - _HEAD_HEIGHT_SHARE * roofs_m / height_m)[:, None]
-    is_in_cabin = np.linalg.norm(heads_m - centres_m[vehicles], axis=2) < _CABIN_RADIUS_M
-    is_short = heights_m < _MAX_OCCUPANT_HEIGHT_M
-    is_occupant[people] = is_short & (is_within & is_in_cabin).any(axis=1)
-    return is_occupant
 
 
 def estimate_footprints(

@@ -18,10 +18,11 @@ from av.video.reformatter import VideoReformatter
 from polefuse.camera.calibration import calibrate_camera
 from polefuse.camera.detector import Boxes, Detector, Image
 from polefuse.camera.field_of_view import GroundProjection, draw_region, find_inner_pixels
-from polefuse.camera.footprints import estimate_footprints, find_occupants
+from polefuse.camera.footprints import estimate_footprints
 from polefuse.camera.freeze_detection import FreezeDetector
 from polefuse.camera.geometry import Floats, add_height
 from polefuse.camera.image_checks import DARK_FAULT, FROZEN_FAULT, ImageMonitor
+from polefuse.camera.occupants import OccupantTracker, find_occupants
 from polefuse.camera.settings import CameraSettings, PolePose, load_camera_file, localize_points
 from polefuse.camera.stream import StreamError, VideoImage, follow_camera
 from polefuse.camera.visibility import VisibilityMonitor
@@ -72,6 +73,7 @@ class CalibratedCamera:
         self._fit_model(settings)
         self.monitor = ImageMonitor(snapshot, self._model, settings.freeze_timeout_s)
         self._freeze_detector = FreezeDetector(settings.still_timeout_s)
+        self._occupants = OccupantTracker()
         # Each keeps the tables of one conversion. Resizing is cheaper before that to RGB.
         self._resizer, self._converter = VideoReformatter(), VideoReformatter()
         self.locate_boxes(Boxes(np.array([[0.4, 0.8, 0.6, 0.9]]), np.ones(1), ["car"]))  # compiles
@@ -149,15 +151,15 @@ class CalibratedCamera:
         edges = boxes.edges[boxes.scores >= _LIKELY_SCORE]
         if not self._visibility.add_image(image, edges, time_s):
             return DARK_FAULT
-        return self.locate_boxes(boxes)
+        return self.locate_boxes(boxes, time_s)
 
-    def locate_boxes(self, boxes: Boxes) -> list[dict[str, Any]]:
+    def locate_boxes(self, boxes: Boxes, time_s: float = 0.0) -> list[dict[str, Any]]:
         """Return the detections of the boxes that stand on the ground within the region."""
         model, boxes_px = self._model, boxes.edges * (self._model.size_px * 2)
         centres_m, sigmas_m = estimate_footprints(model, boxes_px, boxes.names, self._input_scale)
         # A footprint beyond the image's border belongs to the region's nearest pixel.
         pixels = model.project_points(add_height(centres_m)).clip(0, np.subtract(model.size_px, 1))
-        is_occupant = find_occupants(model, boxes_px, boxes.names, centres_m, boxes.scores)
+        is_occupant = find_occupants(model, boxes, centres_m, self._occupants, time_s)
         return [
             {
                 "x_m": centres_m[index, 0],

@@ -42,6 +42,19 @@ _TRACK: Final = np.dtype(
 )
 
 
+def match_nearest(
+    new_m: Points, old_m: Points, max_distance_m: float
+) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the indices in new_m and in old_m of the points that are each other's nearest."""
+    if not (len(new_m) and len(old_m)):
+        return np.zeros(0, np.intp), np.zeros(0, np.intp)
+    distances_m = abs(new_m[:, None] - old_m)
+    nearest = distances_m.argmin(axis=1)
+    is_matched = distances_m.argmin(axis=0)[nearest] == np.arange(len(new_m))
+    is_matched &= distances_m.min(axis=1) < max_distance_m
+    return np.flatnonzero(is_matched), nearest[is_matched]
+
+
 class PersonHistory:
     """The tracks of one sensor's people, and samples of its two-wheelers' positions."""
 
@@ -77,14 +90,10 @@ class PersonHistory:
         """
         timeouts_ns = np.where(self._tracks["is_carried"], _CARRIED_TIMEOUT_NS, _TRACK_TIMEOUT_NS)
         old = self._tracks[abs(capture_ns - self._tracks["seen_ns"]) <= timeouts_ns]
-        new, is_missed = np.zeros(len(people_m), _TRACK), np.ones(len(old), np.bool_)
+        new = np.zeros(len(people_m), _TRACK)
         new["first_ns"], new["start_m"] = capture_ns, np.nan
-        if len(old) and len(new):
-            distances_m = abs(people_m[:, None] - old["position_m"])
-            nearest = distances_m.argmin(axis=1)
-            is_matched = distances_m.argmin(axis=0)[nearest] == np.arange(len(new))
-            is_matched &= distances_m.min(axis=1) < _MAX_STEP_M
-            new[is_matched], is_missed[nearest[is_matched]] = old[nearest[is_matched]], False
+        new_indices, old_indices = match_nearest(people_m, old["position_m"], _MAX_STEP_M)
+        new[new_indices] = old[old_indices]
         new["position_m"], new["seen_ns"] = people_m, capture_ns
         new["image_count"] += 1
         pairs_m, is_joint = np.column_stack([people_m, vehicles_m]), np.isfinite(vehicles_m)
@@ -98,6 +107,6 @@ class PersonHistory:
         has_met = is_parked | (is_joint & np.isnan(new["start_m"][:, 0]))
         new["start_m"][has_met] = pairs_m[has_met]
         new["is_carried"] |= (abs(pairs_m - new["start_m"]) >= _MIN_CARRIED_M).all(axis=1)
-        self._tracks = np.concatenate([new, old[is_missed][:_MAX_MISSED_TRACK_COUNT]])
+        self._tracks = np.concatenate([new, np.delete(old, old_indices)[:_MAX_MISSED_TRACK_COUNT]])
         is_old = abs(capture_ns - new["first_ns"]) >= _MIN_AGE_NS
         return np.asarray(is_old & (new["image_count"] >= _MIN_IMAGE_COUNT) & ~new["is_carried"])
