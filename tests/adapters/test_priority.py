@@ -378,5 +378,13 @@ def test_request_closed_by_the_controller_is_reported_and_checks_out_once(status
     assert signal.controller.priority.request_count == 1 and not signal.controller.priority.rows
 
 
+def test_next_bus_gets_a_request_when_that_of_a_lost_bus_was_closed():
+    signal, _ = close_request(11)
+    second = drive_north("bus", 15, start_m=-120, object_id=2)
+    signal.list_objects = lambda time_s: second(time_s) + BUS(time_s) * (time_s < 16)
+    signal.run_until(20)
+    assert signal.list_open_strategies() == [4] and signal.controller.priority.request_count == 2
+
+
 def test_request_that_another_process_has_cancelled_returns():
     assert close_request(8)[0].list_open_strategies() == [4]

@@ -70,6 +70,47 @@ def test_bus_is_late_only_if_every_vehicle_that_it_can_be_is(other, expected_s):
     assert find_lateness_s(feed, age_s=100) is None
 
 
+@pytest.mark.parametrize(
+    ("late_y_m", "other", "expected_s"),
+    [
+        (-400, (120, -10, 270), 0),
+        (-400, (-120, -10, 90), 0),
+        (-400, (120, -10, 0), 0),  # Its bearing is unknown.
+        (-400, (120, -10, 90), 100),  # It leaves the street.
+        (-400, (120, -10, 5), 100),  # It is on a parallel one.
+        (-100, (120, -10, 270), 100),
+    ],
+)
+def test_vehicle_that_may_have_just_turned_counts_beside_a_farther_one(late_y_m, other, expected_s):
+    feed = build_feed(START_S)
+    for trip, position, delay in (("late", (3, late_y_m), 100), ("punctual", other, 0)):
+        add_position(feed, trip, *position)
+        add_trip_update(feed, trip, delay=delay)
+    assert find_lateness_s(feed) == expected_s
+
+
+def test_feed_that_does_not_answer_delays_no_other(monkeypatch):
+    monkeypatch.setattr("polefuse.adapters.priority.feeds._POLL_INTERVAL_S", 0.01)
+    add_position(feed := build_feed(time.time()), "a", 0, 0)
+    adherence, locations = ScheduleAdherence(), []
+
+    async def fetch_content(_, location):
+        locations.append(location)
+        if location == "silent":
+            await asyncio.Future()
+        return feed.SerializeToString()
+
+    async def read_feeds():
+        sources = FeedSources(["silent", "healthy"], {})
+        task = asyncio.create_task(follow_feeds(sources, adherence, time.time))
+        await wait_until(lambda: len(locations) > 5 and adherence.count_vehicles(time.time())[0])
+        task.cancel()
+
+    monkeypatch.setattr("polefuse.adapters.priority.feeds._fetch_content", fetch_content)
+    asyncio.run(read_feeds())
+    assert locations.count("silent") == 1
+
+
 @pytest.mark.parametrize(("delay", "request_count"), [(60, 1), (59, 0), (None, 0)])
 def test_only_a_late_bus_requests_priority(delay, request_count):
     add_position(feed := build_feed(START_S), "a", 2, -210)
@@ -97,6 +138,7 @@ def test_feeds_are_read_with_their_header_and_errors_do_not_show_the_key(tmp_pat
             sources = FeedSources([*urls, str(tmp_path / "updates.pb")], {"Api-Key": "secret"})
             task = asyncio.create_task(follow_feeds(sources, adherence, time.time))
             await wait_until(lambda: adherence.count_vehicles(time.time()) == (1, 1))
+            await wait_until(lambda: "feed 2" in caplog.text)
             task.cancel()
 
     adherence = ScheduleAdherence()

@@ -58,7 +58,8 @@ Matching a bus to a feed
 
 - A seen bus can be any vehicle whose position is at most 90 s old, within 40 m plus 20 m/s times
   that age, not ahead of the bus, and not heading the other way. Vehicles on the bus's own street
-  rule out the others. The bus asks only if there is such a vehicle, and all of them are late.
+  rule out the others, except one that may head for that street and needs less speed than they do.
+  The bus asks only if there is such a vehicle, and all of them are late.
 - The lateness is the trip's `delay`, or else that of its current stop, and at most 5 minutes old. A
   stop needs `delay`, or `time` with `scheduled_time`. A feed with only predicted times gives no
   lateness, because the adapter does not read the static schedule.

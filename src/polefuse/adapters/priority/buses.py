@@ -38,6 +38,7 @@ class Demand(NamedTuple):
     """A bus that needs priority. Times are monotonic. sequence grows when a bus has been served."""
 
     sequence: int
+    object_id: int
     arrival_s: float
     departure_s: float
 
@@ -183,7 +184,7 @@ class BusTracker:
                 and bus.seen_s - bus.moved_s <= self._settings.max_standing_s
             ):
                 sequence, self._served_ids[bus.strategy] = self._sequences[bus.strategy], key
-                demands[bus.strategy] = Demand(sequence, bus.arrival_s, bus.departure_s)
+                demands[bus.strategy] = Demand(sequence, key, bus.arrival_s, bus.departure_s)
         return demands
 
     def _add_sighting(

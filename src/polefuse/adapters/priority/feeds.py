@@ -17,6 +17,7 @@ from polefuse.errors import InputError
 from polefuse.name_resolution import HostResolver
 
 _POLL_INTERVAL_S: Final = 10.0
+_BATCH_DELAY_S: Final = 1.0  # feeds that arrive within it are applied together
 _TIMEOUT: Final = aiohttp.ClientTimeout(total=20)
 _MAX_FEED_BYTES: Final = 64 << 20
 _RATE_LIMIT_DELAY_S: Final = 60.0  # without Retry-After
@@ -76,6 +77,7 @@ async def follow_feeds(
     feeds, errors = [Feed([], [])] * len(sources.locations), [""] * len(sources.locations)
 
     retry_times_s = [0.0] * len(feeds)  # monotonic
+    has_update, logged_state = asyncio.Event(), ""
 
     async def update_feed(index: int) -> None:
         if time.monotonic() < retry_times_s[index]:
@@ -88,21 +90,35 @@ async def follow_feeds(
             if isinstance(error, _RateLimitError):
                 retry_times_s[index] = time.monotonic() + error.delay_s
 
-    connector, logged_state = aiohttp.TCPConnector(resolver=HostResolver()), ""
-    async with aiohttp.ClientSession(
-        connector=connector, timeout=_TIMEOUT, headers=sources.headers, trust_env=True
-    ) as session:
+    async def apply_feeds() -> None:
+        nonlocal logged_state
+        await asyncio.to_thread(adherence.set_feeds, tuple(feeds))
+        position_count, delay_count = adherence.count_vehicles(get_time_s())
+        problems = list(filter(None, errors))
+        adherence.unreadable_count = len(problems)
+        if not delay_count:
+            missing = "delay" if position_count else "position"
+            problems.append(f"no vehicle has a recent {missing}, so no bus requests priority")
+        if logged_state != (logged_state := "; ".join(problems) or "positions and delays arrive"):
+            _logger.warning("GTFS-realtime: %s", logged_state)
+
+    async def poll_feed(index: int) -> NoReturn:
         while True:
-            await asyncio.gather(*map(update_feed, range(len(feeds))))
-            await asyncio.to_thread(adherence.set_feeds, tuple(feeds))
-            position_count, delay_count = adherence.count_vehicles(get_time_s())
-            problems = list(filter(None, errors))
-            adherence.unreadable_count = len(problems)
-            if not delay_count:
-                missing = "delay" if position_count else "position"
-                problems.append(f"no vehicle has a recent {missing}, so no bus requests priority")
-            if logged_state != (
-                logged_state := "; ".join(problems) or "positions and delays arrive"
-            ):
-                _logger.warning("GTFS-realtime: %s", logged_state)
+            await update_feed(index)
+            has_update.set()
             await asyncio.sleep(_POLL_INTERVAL_S)
+
+    connector = aiohttp.TCPConnector(resolver=HostResolver())
+    async with (
+        aiohttp.ClientSession(
+            connector=connector, timeout=_TIMEOUT, headers=sources.headers, trust_env=True
+        ) as session,
+        asyncio.TaskGroup() as tasks,
+    ):
+        for index in range(len(feeds)):
+            tasks.create_task(poll_feed(index))
+        while True:
+            await has_update.wait()
+            await asyncio.sleep(_BATCH_DELAY_S)
+            has_update.clear()
+            await apply_feeds()

@@ -165,14 +165,18 @@ class PriorityRequester:
             elif self._sweep_times_s and now_s >= self._sweep_times_s[0]:
                 self._step, self._due_s = _Step.CANCEL, now_s
                 del self._sweep_times_s[0]
-        elif self._step not in _WITHDRAWAL_STEPS and not (
-            demand and self._demand and demand.sequence == self._demand.sequence
-        ):
+        elif self._step not in _WITHDRAWAL_STEPS and not self._is_same_demand(demand):
             self._step, self._due_s = _Step.CANCEL, now_s
             # This withdrawal replaces the sweeps that are due. The primary may also be requesting.
             is_shared = self._is_standby or bool(self._sweep_times_s)
             self._sweep_times_s = [now_s + _SWEEP_DELAY_S] * is_shared
             self.is_requesting = False
+
+    def _is_same_demand(self, demand: Demand | None) -> bool:
+        """An open request passes to another object, which may be the same bus under a new ID."""
+        if not (demand and self._demand and demand.sequence == self._demand.sequence):
+            return False
+        return self._step is not _Step.CLOSED or demand.object_id == self._demand.object_id
 
     def _follow_status(self, round_trip_s: float, now_s: float) -> None:
         if self._step is not _Step.UPDATE or not self.is_requesting:

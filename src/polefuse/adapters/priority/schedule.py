@@ -21,6 +21,7 @@ _MAX_SPEED_M_S: Final = 20.0
 # Half the opening of the sector behind a bus that counts as its own street.
 _STREET_SLOPE: Final = 0.15
 _MAX_TURN_RAD: Final = math.radians(135)
+_MIN_INWARD_SHARE: Final = 0.5  # of the speed of a vehicle that heads for the bus's street
 _MAX_REACH_DEG: Final = 0.02  # of latitude; exceeds the distance within _MAX_POSITION_AGE_S
 
 
@@ -113,15 +114,29 @@ class ScheduleAdherence:
         vehicles, latitudes = self._content
         indices = np.flatnonzero(abs(latitudes - latitude) < _MAX_REACH_DEG)
         on_street, elsewhere = list[Vehicle](), list[Vehicle]()
+        # The speeds that they need to have got here: the least on the street, and each one's that
+        # may have turned into it.
+        street_speed_m_s, turning = math.inf, list[tuple[float, Vehicle]]()
         for item in _select_recent((vehicles[index] for index in indices), unix_s):
             offset_m = complex(*project(item.latitude, item.longitude)) / cmath.rect(1, heading_rad)
-            reach_m = _POSITION_ERROR_M + _MAX_SPEED_M_S * max(unix_s - item.progress.time_s, 0)
+            age_s = max(unix_s - item.progress.time_s, 0)
+            reach_m = _POSITION_ERROR_M + _MAX_SPEED_M_S * age_s
             turn_rad = math.radians(90 - item.bearing_deg) - heading_rad
             is_opposed = math.cos(turn_rad % math.tau) < math.cos(_MAX_TURN_RAD)
             if abs(offset_m) <= reach_m and offset_m.real <= _POSITION_ERROR_M and not is_opposed:
-                width_m = _POSITION_ERROR_M - _STREET_SLOPE * offset_m.real
-                (on_street if abs(offset_m.imag) <= width_m else elsewhere).append(item)
-        delays_s = [item.get_delay_s(unix_s) for item in on_street or elsewhere]
+                path_m = max(abs(offset_m.real) + abs(offset_m.imag) - _POSITION_ERROR_M, 0)
+                speed_m_s = path_m / max(age_s, 1)
+                if abs(offset_m.imag) <= _POSITION_ERROR_M - _STREET_SLOPE * offset_m.real:
+                    on_street.append(item)
+                    street_speed_m_s = min(street_speed_m_s, speed_m_s)
+                    continue
+                elsewhere.append(item)
+                share = -math.sin(turn_rad % math.tau) * math.copysign(1, offset_m.imag)
+                if math.isnan(share) or share >= _MIN_INWARD_SHARE:
+                    turning.append((speed_m_s, item))
+        if on_street:
+            elsewhere = [item for speed_m_s, item in turning if speed_m_s < street_speed_m_s]
+        delays_s = [item.get_delay_s(unix_s) for item in on_street + elsewhere]
         known_s = [delay_s for delay_s in delays_s if delay_s is not None]
         return min(known_s) if known_s and len(known_s) == len(delays_s) else None
 
