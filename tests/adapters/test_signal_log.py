@@ -240,6 +240,38 @@ def test_actuation_ends_when_the_fail_safe_call_begins():
     assert_events(run_signal(list_objects, 10), 10, expected)
 
 
+def start_pair_with_waiting_car():
+    signal = VirtualSignal(
+        FEATURES, lambda time_s: [build_road_user("car", 3, x_m=25)] * (time_s > 2.95)
+    )
+    sessions = signal.start_adapter(), signal.start_adapter("standby")
+    signal.run_until(5)
+    return signal, *sessions
+
+
+def test_primary_that_resumes_after_a_pause_logs_no_fault():
+    signal, primary, _ = start_pair_with_waiting_car()
+    signal.paused.add("primary")
+    signal.run_until(12.06)
+    signal.paused.clear()
+    signal.run_until(12.1)
+    primary.resume_s, signal.are_adapters_connected = 20, False  # It yields to the standby.
+    signal.run_until(16)
+    assert_events(signal, 10, [(82, 3)])
+
+
+def test_standby_ends_the_faults_of_a_primary_without_results():
+    signal, primary, standby = start_pair_with_waiting_car()
+    signal.unsubscribed.add("primary")
+    signal.run_until(6)
+    signal.are_adapters_connected = False
+    standby.resume_s, standby.release_s = 6.5, 6.4
+    signal.run_until(6.6)
+    primary.resume_s = 20
+    signal.run_until(10)
+    assert_events(signal, 10, [(82, 3), (81, 5.85), (84, 5.85), (82, 6.5), (83, 6.5)])
+
+
 def test_terminations_are_logged_after_a_late_start_of_the_snmp_subagent():
     def answer_datagram(data, unix_s):
         if unix_s > START_S + 2:

@@ -63,6 +63,7 @@ class ControllerSession:
         )
         self.bank = DetectorBank(settings)
         self.resume_s = -math.inf  # until which another process drives the controller
+        self.release_s = -math.inf  # when a running primary last reported no lease
         self._writer = DetectorWriter(self.bank, self.client, self.lease)
         self._recorder: SignalRecorder | None = None
         if options.report_record:
@@ -168,10 +169,14 @@ class ControllerSession:
         if now_s - self._advanced_s > _MAX_STALL_S:
             if self.buses:
                 self.buses.begin_startup(now_s)
+            if self._recorder:
+                self._recorder.begin_startup(now_s)
             self._discard_requests()
         self._advanced_s = now_s
         if self._recorder:
-            self._recorder.is_paused = is_suspended
+            was_paused, self._recorder.is_paused = self._recorder.is_paused, is_suspended
+            if was_paused and not is_suspended and now_s < self.release_s + _MAX_STALL_S:
+                self._recorder.record_restoration(unix_s)
             self._recorder.record_faults(now_s, unix_s)
         if is_suspended:
             self.lease.restart_timeout(now_s)

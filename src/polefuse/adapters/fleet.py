@@ -235,6 +235,8 @@ async def _follow_primary(
                 for driver in drivers:
                     if lease_s := max(leases_s.get(key, 0) for key in driver.settings.keys):
                         driver.suspend_writes(min(lease_s, _LEASE_S))
+                    else:
+                        driver.session.release_s = time.monotonic()
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 

@@ -24,6 +24,10 @@ class EdgeDetector:
         self._codes = codes
         self._bits: GroupBits = {}
 
+    def set_bits(self, bits: GroupBits) -> None:
+        """Take bits as the state that has been logged."""
+        self._bits = bits
+
     def list_events(self, bits: GroupBits, time_s: float) -> Iterator[Event]:
         """Yield the changes since the previous call."""
         previous, self._bits = self._bits, bits

@@ -1,5 +1,6 @@
 """Everything that the adapter records for one controller. It performs no I/O."""
 
+import math
 from collections.abc import Callable, Iterable
 from typing import Final
 
@@ -43,6 +44,17 @@ class SignalRecorder:
             # The offset spreads the work of many controllers over the frames.
             if (result.frame + result.intersection) % _QUEUE_INTERVAL_FRAMES == 0:
                 self.add_records(self._queues.measure_queues(result))
+
+    def begin_startup(self, now_s: float) -> None:
+        """Count the present fail-safe calls as those before a first result."""
+        self._start_s = now_s
+
+    def record_restoration(self, unix_s: float) -> None:
+        """End the faults that a process without results has logged, and resume the actuations."""
+        self._actuations.set_bits({})
+        self._record_actuations(unix_s)
+        self._faults.set_bits(self._bank.get_fail_safe_bits(math.inf))
+        self.add_records(self._faults.list_events(self._fault_bits, unix_s))
 
     def record_faults(self, now_s: float, unix_s: float) -> None:
         """Record the detectors that have begun or ceased to call for lack of results."""
