@@ -1,5 +1,8 @@
 """What results say while a changed field of view is on its way to the replicas."""
 
+import pytest
+
+from polefuse.wire.field_of_view import parse_fragment
 from tests.support.pole.coverage import (
     EAST_HALF_M,
     WEST_LANE,
@@ -7,13 +10,17 @@ from tests.support.pole.coverage import (
     run_results,
 )
 from tests.support.pole.detectors import Detector, DetectorCluster, list_nothing
+from tests.support.sector_cluster import RADIO_DELAY_NS
 
 SQUARE_M = (-60 - 60j, 60 - 60j, 60 + 60j, -60 + 60j)
+# Its declaration needs two fragments.
+EASTERN_POLYGON_M = (-60j, 20 - 61j, 40 - 61j, 60 - 60j, 60 + 60j, 40 + 61j, 20 + 61j, 60j)
 
 
-def change_field(previous_m, field_m):
+def change_field(previous_m, field_m, inject_fault=lambda cluster: None):
     cluster = DetectorCluster(4 * [[Detector(list_nothing, field_of_view_m=previous_m)]])
     cluster.run_frames(100)
+    inject_fault(cluster)
     cluster.detectors = 4 * [[Detector(list_nothing, field_of_view_m=field_m)]]
     return run_results(cluster, 150)[3:]
 
@@ -22,6 +29,28 @@ def test_ground_that_a_sensor_gives_up_is_unobserved_at_once():
     results = change_field(SQUARE_M, EAST_HALF_M)
     assert all(WEST_LANE in list_unobserved_zones(item) for item in results)
     assert not results[-1].is_incomplete and list_unobserved_zones(results[-1]) == [WEST_LANE]
+
+
+@pytest.mark.parametrize("node", range(3))
+def test_ground_that_a_sensor_gives_up_is_unobserved_while_a_node_is_down(node):
+    def stop_node(cluster):
+        del cluster.replicas[node]
+        cluster.run_frames(60)
+
+    results = change_field(SQUARE_M, EASTERN_POLYGON_M, stop_node)
+    assert all(WEST_LANE in list_unobserved_zones(item) for item in results)
+    assert not results[-1].is_incomplete and list_unobserved_zones(results[-1]) == [WEST_LANE]
+
+
+@pytest.mark.parametrize("node", range(3))
+def test_ground_that_a_sensor_gives_up_is_unobserved_if_a_node_gets_no_fragments(node):
+    def drop_fragments(cluster):
+        cluster.filter_uplink = lambda item: (
+            None if item.node == node and parse_fragment(item.datagram) else RADIO_DELAY_NS
+        )
+
+    results = change_field(SQUARE_M, EASTERN_POLYGON_M, drop_fragments)
+    assert all(WEST_LANE in list_unobserved_zones(item) for item in results)
 
 
 def test_larger_field_leaves_results_complete():

@@ -59,6 +59,8 @@ from polefuse.wire.view_code import FAULT_REPORT_PERIOD, TRUNCATED_FLAG, ViewSta
 _REPLAY_WINDOW_FRAMES: Final = 16
 # The next window grant normally arrives before this many of a window's frames remain.
 _WINDOW_REQUEST_FRAMES: Final = 2
+# The receivers of a grant count as live for this long after its last frame.
+_RECEIVERS_TIMEOUT_FRAMES: Final = 20
 _RETAINED_VIEW_COUNT: Final = LATEST_CLOSE_NS // FRAME_PERIOD_NS + 1
 # A grant waits this long after its frame's capture time for the encoder. A later view would often
 # miss the frame's close, so it is sent with a later frame.
@@ -118,6 +120,7 @@ class PoleAgent:
         self._preferred_hashes: tuple[str, ...] = ()
         self._revisions = RevisionFilter()
         self._declarations = DeclarationSender(self._pole)
+        self._receivers: tuple[int, ...] = ()  # of the newest grant that was spent
         self._long_tag_end_frame = 0
         self._address_proofs: dict[int, bytes] = {}  # by node
         self._granted_mask = 0  # bit i: newest_granted_frame - i has been granted
@@ -324,7 +327,7 @@ class PoleAgent:
         if not (is_past_middle and self._hellos.claim_slot(frame, is_verified, is_attached)):
             return []
         node = self._hellos.select_node(frame, self.replicas)
-        if is_verified and (fragments := self._poll_fragment(has_hello=node is not None)):
+        if is_verified and (fragments := self._poll_fragment(frame, has_hello=node is not None)):
             return fragments
         if node is None:
             return []
@@ -343,12 +346,15 @@ class PoleAgent:
         proof = self._address_proofs.get(node, NO_ADDRESS_PROOF)
         return [(node, seal_hello(self._boots[0].key, hello, node, proof))]
 
-    def _poll_fragment(self, has_hello: bool) -> list[tuple[int, bytes]]:
+    def _poll_fragment(self, frame: int, has_hello: bool) -> list[tuple[int, bytes]]:
         self._declarations.set_fields(self.views.list_fields_of_view(), self.views.removal_count)
-        if (claimed := self._declarations.claim_slot(has_hello, len(self.replicas))) is None:
+        nodes = [item.node for item in self.replicas]
+        is_granted = frame - self.newest_granted_frame <= _RECEIVERS_TIMEOUT_FRAMES
+        receivers = [node for node in self._receivers if is_granted and node in nodes]
+        if (claimed := self._declarations.claim_slot(frame, has_hello, nodes, receivers)) is None:
             return []
-        (index, fragment), boot = claimed, self._boots[0]
-        return [(self.replicas[index].node, seal_fragment(boot.key, boot.boot_id, fragment))]
+        (node, fragment), boot = claimed, self._boots[0]
+        return [(node, seal_fragment(boot.key, boot.boot_id, fragment))]
 
     def _spend_grant(
         self, builder: UploadBuilder, frame: int, source: PoleView, grant: Grant
@@ -369,7 +375,7 @@ class PoleAgent:
                 self._truncated_sensors.remove(sensor)
                 builder.selector.record_omission(frame)
         can_see = view_code & ~TRUNCATED_FLAG <= ViewState.NO_NEW_IMAGE
-        is_overstated = self._declarations.is_overstated(self.views.list_fields_of_view())
+        is_overstated = self._declarations.is_overstated(self.views.list_fields_of_view(), frame)
         if can_see and (builder.selector.has_omitted_objects(frame) or is_overstated):
             view_code |= TRUNCATED_FLAG
         return view_code, bodies, view is not None
@@ -398,6 +404,7 @@ class PoleAgent:
         self, time_ns: int, frame: int, source: PoleView, unspent: _UnspentGrant
     ) -> None:
         boot, pole_row, grant, record = unspent
+        self._receivers = record.receivers
         capture_ns = self.get_capture_ns(frame)
         if time_ns >= capture_ns + LATEST_CLOSE_NS or skips_frame(grant.hint, frame):
             return

@@ -1,13 +1,13 @@
 """Validates fields of view, and schedules a pole's declaration of them to each replica."""
 
 import functools
-from collections import deque
 from collections.abc import Mapping, Sequence
 from typing import Annotated, Final
 
 import msgspec
 import numpy as np
 
+from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.errors import InputError
 from polefuse.pole.encoder import MAX_SENSORS_PER_POLE
 from polefuse.wire.field_of_view import (
@@ -28,7 +28,10 @@ from polefuse.wire.field_of_view import (
 _MAX_HELLO_RUN: Final = 3
 # A polygon counts as reduced if it loses more than this share, which is measured on a grid.
 _MAX_LOST_SHARE, _SAMPLES_PER_AXIS = 0.02, 32
-_WITHDRAWAL_FRAGMENT_COUNT: Final = 2  # of a new revision, after which the old one counts as gone
+# A revision counts as gone once this many fragments of later ones have been sent to live replicas,
+# and the replicas have had _SHARING_FRAMES for their exchange, which runs every 3 s.
+_WITHDRAWAL_FRAGMENT_COUNT, _SHARING_FRAMES = 2, 7 * FRAMES_PER_SECOND // 2
+_MAX_WITHDRAWAL_COUNT: Final = 8
 assert len(FieldOfView._fields) * MAX_SENSORS_PER_POLE <= MAX_POLYGON_COUNT
 
 _Coordinate = Annotated[float, msgspec.Meta(ge=-MAX_COORDINATE_M, le=MAX_COORDINATE_M)]
@@ -57,7 +60,7 @@ def convert_field_of_view(value: object) -> FieldOfView:
     return FieldOfView(polygons.vehicles, polygons.pedestrians)
 
 
-@functools.lru_cache(_WITHDRAWAL_FRAGMENT_COUNT)
+@functools.lru_cache(_MAX_WITHDRAWAL_COUNT)
 def _has_lost_ground(previous: tuple[FieldOfView, ...], current: tuple[FieldOfView, ...]) -> bool:
     """Return whether a polygon of previous has a part that those of current and its kind lack."""
     for kind, polygon_m in {item for field in previous for item in enumerate(field)}:
@@ -73,10 +76,18 @@ def _has_lost_ground(previous: tuple[FieldOfView, ...], current: tuple[FieldOfVi
     return False
 
 
+def _is_withdrawn(fragment_frames: list[int], frame: int) -> bool:
+    return (
+        len(fragment_frames) == _WITHDRAWAL_FRAGMENT_COUNT
+        and abs(frame - fragment_frames[-1]) >= _SHARING_FRAMES
+    )
+
+
 class DeclarationSender:
     """Sends each fragment to each replica in turn, without end.
 
-    That repairs a loss and a replica's restart without acknowledgements.
+    That repairs a loss and a replica's restart without acknowledgements. The first round of a
+    revision goes to the receivers of the uploads, since another replica may be down.
     """
 
     def __init__(self, pole: int) -> None:
@@ -84,8 +95,8 @@ class DeclarationSender:
         self._removal_count = 0
         self._fragments: list[Fragment] = []
         self._sent_count = self._hello_count = 0  # of this revision; since the newest fragment
-        # Of the newest fragments. The replicas share each, and drop an older revision at once.
-        self._sent_fields: deque[tuple[FieldOfView, ...]] = deque(maxlen=_WITHDRAWAL_FRAGMENT_COUNT)
+        # By the fields that a replica may hold: the frames of later fragments to live replicas.
+        self._withdrawal_frames: dict[tuple[FieldOfView, ...], list[int]] = {}
 
     def set_fields(self, fields: Sequence[FieldOfView | None], removal_count: int) -> None:
         """Declare fields, one per sensor. removal_count counts the sensors removed so far.
@@ -102,19 +113,40 @@ class DeclarationSender:
             self._fragments = split_declaration(self._pole, self._revision, declaration)
             self._sent_count = 0
 
-    def is_overstated(self, fields: Sequence[FieldOfView | None]) -> bool:
+    def is_overstated(self, fields: Sequence[FieldOfView | None], frame: int) -> bool:
         """Return whether a replica may still take ground for faced that fields has given up."""
         declared = tuple(item for item in fields if item is not None)
         return any(
-            item != declared and _has_lost_ground(item, declared) for item in self._sent_fields
+            item != declared
+            and not _is_withdrawn(frames, frame)
+            and _has_lost_ground(item, declared)
+            for item, frames in self._withdrawal_frames.items()
         )
 
-    def claim_slot(self, has_hello: bool, replica_count: int) -> tuple[int, Fragment] | None:
-        """Return a replica's index and the fragment for it; None if the slot is left to hellos."""
+    def claim_slot(
+        self, frame: int, has_hello: bool, nodes: Sequence[int], receivers: Sequence[int]
+    ) -> tuple[int, Fragment] | None:
+        """Return a node and the fragment for it; None if the slot of frame is left to hellos.
+
+        nodes has all replicas, and receivers those that a recent grant has named, if any.
+        """
         self._hello_count += has_hello
         if not self._fragments or (has_hello and self._hello_count <= _MAX_HELLO_RUN):
             return None
         round_count, position = divmod(self._sent_count, len(self._fragments))
         self._sent_count, self._hello_count = self._sent_count + 1, 0
-        self._sent_fields.append(self._declaration.fields)
-        return round_count % replica_count, self._fragments[position]
+        fields = self._declaration.fields
+        others = [
+            (item, frames)
+            for item, frames in self._withdrawal_frames.items()
+            if item != fields and not _is_withdrawn(frames, frame)
+        ][: _MAX_WITHDRAWAL_COUNT - 1]
+        self._withdrawal_frames = {**dict(others), fields: []}
+        pending = [frames for _, frames in others if len(frames) < _WITHDRAWAL_FRAGMENT_COUNT]
+        if not (receivers and (pending or round_count == 0)):
+            return nodes[round_count % len(nodes)], self._fragments[position]
+        # The second fragment takes another path, in case the first receiver is unreachable.
+        node = receivers[max(map(len, pending), default=0) % len(receivers)]
+        for frames in pending:
+            frames.append(frame)
+        return node, self._fragments[position]
