@@ -2,7 +2,11 @@
 
 from tests.support.known_issues import mark_known_issue
 from tests.support.sector.worker_move import list_late_frames
-from tests.support.simulation.faulty_standby import build_document, cut_links
+from tests.support.simulation.faulty_standby import (
+    build_document,
+    build_small_budget_document,
+    cut_links,
+)
 from tests.support.simulation.virtual_run import compute_report
 
 
@@ -17,3 +21,9 @@ def test_cut_link_among_three_distant_members_makes_nothing_late(monkeypatch):
 def test_node_fault_during_a_slow_worker_move_makes_nothing_late():
     # Five round trips of 60 ms, for the connection and the first heartbeats.
     assert list_late_frames(0, failed_node=1, failure_delay_ms=0, move_duration_ms=300) == []
+
+
+@mark_known_issue("the link delivers a quarter of the budget before a frame must close")
+def test_saturated_link_among_distant_members_causes_few_abstains():
+    report = compute_report(build_small_budget_document(1))
+    assert sum(report.abstain_counts.values()) < 0.02 * report.expected_count

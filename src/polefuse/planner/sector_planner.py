@@ -21,6 +21,7 @@ from polefuse.planner.baselines import (
     SectorTopKPolicy,
     list_tuned_settings,
 )
+from polefuse.planner.close_rule import LATEST_BATCH_NS
 from polefuse.planner.marginal import MarginalPolicy
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
@@ -111,10 +112,12 @@ class SectorPlanner:
         other_bundles: BundleUsers | None = None,
         extra_header_bytes: int = 0,
         spare_hello_bytes: NDArray[np.int64] | None = None,
+        last_batch_ns: int = LATEST_BATCH_NS,
     ) -> Plan:
         """Return grants for reachable poles, within the budgets_bytes of each radio sector.
 
         A grant with replaces_hello may add its pole's spare_hello_bytes to that budget.
+        last_batch_ns is the latest offset from capture at which frame is expected to close.
         The caller must not modify the plan, which may be returned again.
         """
         self._prepare_uplinks(frame, extra_header_bytes)
@@ -132,6 +135,7 @@ class SectorPlanner:
                 self.is_seeing[poles],
                 weights[poles],
                 None if spare_hello_bytes is None else spare_hello_bytes[poles],
+                last_batch_ns,
             )
             users = other_bundles and {
                 bundle: is_user[poles]

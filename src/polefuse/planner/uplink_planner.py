@@ -15,6 +15,7 @@ from polefuse.constants import (
 )
 from polefuse.fusion.interface import SlotView
 from polefuse.planner.centres import write_centres
+from polefuse.planner.close_rule import LATEST_BATCH_NS
 from polefuse.planner.hints import CENTRE_STEP_M, get_hint_headers
 from polefuse.planner.marginal import MarginalPolicy
 from polefuse.planner.modes import PlanMode
@@ -37,6 +38,7 @@ from polefuse.wire.sizes import PROTECTION_NONE, compute_upload_wire_bytes
 # Bytes that leave the link later than this before LATEST_CLOSE_NS miss the frame's last batch.
 DELIVERY_MARGIN_NS: Final = 31 * MILLISECOND_NS
 ON_TIME_LINK_FRACTION: Final = min((LATEST_CLOSE_NS - DELIVERY_MARGIN_NS) / FRAME_PERIOD_NS, 1.0)
+_MAX_PACING_FACTOR: Final = 10
 
 
 class FusionState(Protocol):
@@ -70,6 +72,7 @@ class UplinkRequest(NamedTuple):
     is_seeing: NDArray[np.bool_]
     pole_weights: NDArray[np.float32]  # in fusion; 0 for a pole that cannot see
     spare_hello_bytes: NDArray[np.int64] | None
+    last_batch_ns: int  # from capture
 
 
 class UplinkPlanner:
@@ -222,5 +225,15 @@ class UplinkPlanner:
         order = get_hint_headers(plan.hints)["upload_priority"].argsort(kind="stable")
         # The windows that cover a frame come from five plans, whose send times must agree.
         phase = 0 if plan.is_repeatable.any() else request.frame
-        pace_uploads(plan.send_offsets_ns, order, rows, expected_bytes, link_bytes, phase)
+        pacing_bytes = self._compute_pacing_bytes(link_bytes, request.last_batch_ns)
+        pace_uploads(plan.send_offsets_ns, order, rows, expected_bytes, pacing_bytes, phase)
         return plan
+
+    def _compute_pacing_bytes(self, link_bytes: int, last_batch_ns: int) -> int:
+        """Return the rate per frame that delivers the budget by last_batch_ns, if the link can.
+
+        Among distant members, frames close before uploads at the budget's own rate have arrived.
+        """
+        lost_fraction = (LATEST_BATCH_NS - last_batch_ns) / FRAME_PERIOD_NS / ON_TIME_LINK_FRACTION
+        required_bytes = int(link_bytes / max(1 - lost_fraction, 1 / _MAX_PACING_FACTOR))
+        return max(link_bytes, self._radio.limit_budget(required_bytes))

@@ -15,6 +15,7 @@ from polefuse.fusion.interface import FusedFrame
 from polefuse.fusion.lifecycle import MAX_SILENT_FRAMES
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.jit import kernel
+from polefuse.planner.close_rule import LATEST_BATCH_NS
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.omissions import OmissionMonitor
@@ -249,6 +250,7 @@ class SectorPipeline:
         bundle_users: Mapping[int, NDArray[np.bool_]] = {},
         extra_header_bytes: int = 0,
         spare_hello_bytes: NDArray[np.int64] | None = None,
+        last_batch_ns: int = LATEST_BATCH_NS,
     ) -> Plan:
         """Return the plan of frame. hello_poles have sent a hello since the previous plan."""
         self._is_reachable = is_reachable
@@ -269,6 +271,7 @@ class SectorPipeline:
             other_bundles,
             extra_header_bytes,
             spare_hello_bytes,
+            last_batch_ns,
         )
 
     def observe_grants(self, frame: int, pole_rows: Sequence[int]) -> None:

@@ -106,6 +106,7 @@ class PlanBuilder:
         # By frame, the lowest of the windows that cover it, if any of them sheds frames.
         self._served_counts: dict[int, int] = {}
         self._draft: _Draft | None = None
+        self._last_batch_ns = LATEST_BATCH_NS  # of the newest plan that is not shed
         # The frame grants of other replicas that the planner has not observed: frame and rows.
         self._foreign_grants = deque[tuple[int, list[int]]](maxlen=EVIDENCE_WINDOW_FRAMES)
         self._restored: tuple[Sequence[GrantSet], int, Plan] | None = None  # with its pole count
@@ -182,6 +183,7 @@ class PlanBuilder:
             if pipeline.pole_ids != settings.pole_ids:  # The estimates have the pipeline's rows.
                 plan = transfer_plan(plan, settings.pole_ids, pipeline.pole_ids)
             first_ns, last_ns = pipeline.predict_batch_offsets_ns(plan, latest_ns)
+            self._last_batch_ns = last_ns
             frame_grants, replaced_bytes = draft.build_frame_grants(frame, self._ledger)
             if replaced_bytes:
                 hello_bytes = list(map(operator.sub, hello_bytes, replaced_bytes))
@@ -252,6 +254,7 @@ class PlanBuilder:
             roster.bundle_users,
             self._sessions.extra_header_bytes,
             spare_hello_bytes,
+            self._last_batch_ns,
         )
         if not has_same_poles:
             plan = transfer_plan(plan, pipeline.pole_ids, settings.pole_ids)

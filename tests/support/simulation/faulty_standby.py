@@ -38,3 +38,14 @@ def cut_links(monkeypatch, seed, links):
     monkeypatch.setattr(
         "polefuse.simulation.virtual.peer_network.compute_link_state", compute_cut_link_state
     )
+
+
+def build_small_budget_document(seed, **radio):
+    """Frames close about 50 ms after their capture, which is half of the link's time."""
+    return {
+        "seed": seed,
+        "duration_s": 8,
+        "site": {"intersections": 25, "budget_mbit_s": 0.25},
+        "radio": radio,
+        "cluster": {"workers_per_node": 1, "zones": 3, "zone_round_trip_ms": 60},
+    }
