@@ -168,6 +168,22 @@ def test_import_reports_damaged_records_unless_another_volume_has_them(cluster, 
 
 
 @pytest.mark.processes
+def test_import_has_an_intersection_whose_removal_the_restore_has_forgotten(cluster, monkeypatch):
+    create_copies(cluster)
+    results = receive_saved_results(cluster, 1)
+    cluster.run_command("site", "remove-intersections", "id:1")
+    for budget_mbit_s in (10, 11, 12):  # Only the last three epochs record their centres.
+        cluster.run_command("site", "set-budget", cluster.site.sectors[0].name, str(budget_mbit_s))
+    receive_saved_results(cluster, 0)
+    replace_machines(cluster, monkeypatch)
+    restore_site(cluster)
+    assert set(fetch_answers(cluster, "n0", 1, results).values()) == {410}
+    with restart_nodes(cluster, ["n0"]):
+        run_import(cluster, "n0-volume")
+    wait_until(lambda: fetch_answers(cluster, "n0", 1, results) == results)
+
+
+@pytest.mark.processes
 def test_import_refuses_what_it_cannot_identify(cluster, tmp_path):
     create_copies(cluster)
     cluster.kill_node("n0")

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from polefuse.backup.node_backup import describe_frames
 from polefuse.config.geography import MAX_POLE_DISTANCE_M, measure_distance_m
-from polefuse.config.revisions import descends_from
+from polefuse.config.revisions import descends_from, index_lineage
 from polefuse.config.site import Intersection, Sector, Site
 from polefuse.errors import InputError
 from polefuse.results.rows import decode_results_and_hazards
@@ -79,6 +79,21 @@ def _list_versions(site: Site, sector_id: int, replica: SavedReplica) -> list[Se
     return sectors + [decode_settings(item).sector for item in configurations if item.payload]
 
 
+def _list_used_ids(site: Site, sector_id: int) -> set[int]:
+    sectors = (item for item in site.sectors if item.id == sector_id)
+    return {key for item in sectors for key in item.used_intersection_ids}
+
+
+def _find_common_revision(site: Site, source_site: Site) -> int:
+    """Return the newest revision from which both sites descend, or -1."""
+    if source_site.revision == 1:  # No checksum protects that file, so it vouches for nothing.
+        return -1
+    if descends_from(site, source_site):
+        return source_site.revision
+    common = index_lineage(site).items() & index_lineage(source_site).items()
+    return max((revision for revision, _ in common), default=-1)
+
+
 def _list_row_ids(outcome: bytes) -> set[int]:
     return set(decode_results_and_hazards(outcome)[0]["intersection"].tolist())
 
@@ -131,12 +146,9 @@ class SectorImporter:
         self._source_items, self._other_ids = source.intersections, source.other_ids
         versions = _list_versions(site, sector, self._target)
         self._target_items = [item for version in versions for item in version.intersections]
-        self._inherited_ids: set[int] = set()  # that the site has had with all their centres
-        # No checksum protects the first revision, so its file cannot vouch for its IDs.
-        if source_site.revision > 1 and descends_from(site, source_site):
-            sectors = (item for item in source_site.sectors if item.id == sector)
-            self._inherited_ids.update(*(item.used_intersection_ids for item in sectors))
-        self._source_revision = source_site.revision
+        # The site has had these IDs with the centres that the source had up to this revision.
+        self._inherited_ids = _list_used_ids(site, sector) & _list_used_ids(source_site, sector)
+        self._common_revision = _find_common_revision(site, source_site)
         self._has_lower_retention = site.retention_frames < source_site.retention_frames
         self._known_ids: dict[int, set[int]] = {}  # by the first frame of a source's epoch
         self._served_ids: dict[int, set[int]] = {}  # by the first frame of a target's epoch
@@ -212,7 +224,7 @@ class SectorImporter:
                 for item in items
                 if not self._has_intersection(item, _MAX_CENTRE_DISTANCE_M)
             )
-            if configuration.revision <= self._source_revision:
+            if configuration.revision <= self._common_revision:
                 known_ids |= self._inherited_ids
             self._known_ids[epoch.first_frame] = known_ids
         return self._known_ids[epoch.first_frame]
