@@ -275,7 +275,11 @@ def test_page_reports_a_hung_server_and_recovers_by_itself(page, server):
 def test_link_outside_the_token_is_reported_and_a_refused_token_gets_the_form(page, server):
     page.goto(f"{server[0]}/#token=limited&intersection=0")
     expect(page.locator("#banner")).to_contain_text("this token does not read it")
-    page.route("**/v1/**", lambda route: route.fulfill(status=401, json={"error": "refused"}))
+    # A refusal of the panels, which may still be loading, would reload the page before the click.
+    page.route(
+        lambda url: "/v1/" in url and "intersection=" not in url,
+        lambda route: route.fulfill(status=401, json={"error": "refused"}),
+    )
     page.click("#period button")
     expect(page.locator("#sign-in-error")).to_contain_text("revoked or expired")
 
