@@ -111,3 +111,30 @@ def test_damaged_file_of_hidden_ground_is_replaced(tmp_path):
     (tmp_path / "hidden_ground/shard-0.parquet").write_bytes(b"damaged")
     stages = [(BUILDINGS, True), (BUILDINGS, False), (BUILDINGS, True)]
     assert write_stages(tmp_path, stages) == [False, True, True]
+
+
+@pytest.mark.parametrize(
+    ("rectangles", "is_observed"),
+    [
+        pytest.param([(-42, -42, -18, 42)], False, id="a leg whose pole was removed"),
+        pytest.param([(-42, -42, -6, -12), (-42, -6, -6, 42)], True, id="a lane beside a median"),
+        pytest.param([(-42, -42, -24, 42)], True, id="the end of the sensors' range"),
+        pytest.param([(-42, 6, 42, 42)], True, id="a leg without traffic so far"),
+    ],
+)
+def test_provisional_area_counts_if_it_spans_a_leg_with_traffic(tmp_path, rectangles, is_observed):
+    provisional = [(*item, 3 | PROVISIONAL_BIT) for item in rectangles]
+    assert write_stages(tmp_path, [([], False), (provisional, False)]) == [True, is_observed]
+
+
+@pytest.mark.parametrize("is_building", [False, True])
+def test_fault_opposite_the_stem_of_a_t_may_hide_a_minor_leg(tmp_path, is_building):
+    scene, archive = Scene(), Archive(str(tmp_path))
+    scene.add_user(MIDNIGHT + 100, THROUGH)
+    scene.add_user(MIDNIGHT + 200, LEFT)
+    for frame in PERIOD[0 if is_building else 600 :]:
+        scene.rectangles[frame, 0] = [(-42, -42, 42, -16, 3)]
+        scene.impairments[frame, 0] = [(0, ImpairmentReason.SILENT)] * (frame >= PERIOD[600])
+    archive.write_period(scene.list_outcomes, PERIOD)
+    rows = archive.read_rows("minutes/coverage")
+    assert all(row["observes_vehicles"] for row in rows) == is_building

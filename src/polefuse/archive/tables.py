@@ -23,6 +23,7 @@ from polefuse.studies.conflicts import LISTED_PROBABILITY, find_conflicts
 from polefuse.studies.crossing_areas import (
     AREA_RADIUS_M,
     tabulate_crossing_areas,
+    tabulate_leg_sections,
 )
 from polefuse.studies.movements import NO_MAP, Maps, list_movements
 from polefuse.studies.tracks import Tracks
@@ -187,9 +188,36 @@ def _count_cells(sums: NDArray[np.int16], row: Any) -> int:
     return int(sums[east, north] - sums[west, north] - sums[east, south] + sums[west, south])
 
 
+@internal_kernel
+def _is_unobserved(point_m: complex, rectangles: Rows) -> bool:
+    for row in rectangles:
+        if (
+            row["user_mask"] & VEHICLE_BIT
+            and row["west_m"] <= point_m.real < row["east_m"]
+            and row["south_m"] <= point_m.imag < row["north_m"]
+        ):
+            return True
+    return False
+
+
+@internal_kernel
+def _lacks_leg(sections_m: NDArray[np.complex128], rectangles: Rows) -> bool:
+    for points_m in sections_m:
+        index = 0
+        while index < len(points_m) and _is_unobserved(points_m[index], rectangles):
+            index += 1
+        if index == len(points_m):
+            return True
+    return False
+
+
 @kernel
 def _find_observed_users(
-    results: Rows, rectangles: Rows, areas: NDArray[np.int16], area_indices: NDArray[np.int64]
+    results: Rows,
+    rectangles: Rows,
+    areas: NDArray[np.int16],
+    sections: tuple[NDArray[np.complex128], NDArray[np.int64]],
+    area_indices: NDArray[np.int64],
 ) -> NDArray[np.int64]:
     """Return the user mask of what each result observes. area_indices is by result."""
     masks, start = np.full(len(results), ALL_USERS_MASK), 0
@@ -198,9 +226,13 @@ def _find_observed_users(
         # A result of version 0.3 does not say where it is incomplete.
         if result["abstain_reason"] or (is_incomplete and not result["has_coverage"]):
             masks[index] = 0
-        for row in rectangles[start : start + result["rectangle_count"]]:
+        rows, key = rectangles[start : start + result["rectangle_count"]], area_indices[index]
+        if len(rows) and rows[0]["user_mask"] & PROVISIONAL_BIT:
+            points_m, offsets = sections
+            masks[index] *= not _lacks_leg(points_m[offsets[key] : offsets[key + 1]], rows)
+        for row in rows:
             if is_incomplete or not row["user_mask"] & PROVISIONAL_BIT:
-                sums = areas[area_indices[index], 1 if is_incomplete else 0]
+                sums = areas[key, 1 if is_incomplete else 0]
                 if _count_cells(sums[0], row):
                     masks[index] &= ~(row["user_mask"] & VEHICLE_BIT)
                 if _count_cells(sums[1], row):
@@ -224,9 +256,10 @@ def build_coverage_table(
     ids, row_frames = batch.results["intersection"][order], batch.frames[order]
     keys, indices = np.unique(batch.results["intersection"], return_inverse=True)
     areas = tabulate_crossing_areas(keys.tolist(), maps, history, hidden_cells)
+    sections = tabulate_leg_sections(keys.tolist(), history)
     reasons, masks = (
         batch.results["abstain_reason"][order],
-        _find_observed_users(batch.results, batch.rectangles, areas, indices)[order],
+        _find_observed_users(batch.results, batch.rectangles, areas, sections, indices)[order],
     )
     steps = np.diff([ids, row_frames - np.arange(len(order)), reasons, masks]).any(0)
     firsts = np.flatnonzero(np.append(True, steps)[: len(order)])

@@ -1,6 +1,7 @@
 """The ground that must be observed for an intersection's road users to count as observed."""
 
 import cmath
+import itertools
 import math
 from collections.abc import Mapping, Sequence
 from typing import Final, NamedTuple
@@ -39,6 +40,11 @@ _EXTENTS: Final = (
 )
 
 
+# Learned coverage has a leg if it has any point of a line across it. The line allows for a median.
+# It lies in the first block of 6 m that no sensor with a range below 15 m can vouch for.
+_SECTION_M: Final = 18.5 + 1j * np.array(sorted(np.arange(-13.5, 14, 3), key=abs))
+
+
 def _list_leg_directions(weights: LegWeights | None) -> tuple[list[complex], list[complex]]:
     """Return the unit vectors of the legs that traffic has shown, and of at least three legs."""
     legs = [] if weights is None else find_legs(weights)
@@ -46,6 +52,20 @@ def _list_leg_directions(weights: LegWeights | None) -> tuple[list[complex], lis
     if len(legs) >= _MIN_LEG_COUNT:
         return shown, shown
     return shown, [(shown[0] if legs else 1) * 1j**index for index in range(4)]
+
+
+def _is_stem(direction: complex, directions: Sequence[complex]) -> bool:
+    """Return whether none of directions is within 45° of the opposite of direction."""
+    return all((item * direction.conjugate()).real > -math.sqrt(0.5) for item in directions)
+
+
+def tabulate_leg_sections(
+    intersections: Sequence[int], history: Mapping[int, LegWeights]
+) -> tuple[NDArray[np.complex128], NDArray[np.int64]]:
+    """Return points [leg, point] across the legs with traffic, and each intersection's offset."""
+    directions = [_list_leg_directions(history.get(key))[0] for key in intersections]
+    points_m = np.outer(np.array([*itertools.chain(*directions)], np.complex128), _SECTION_M)
+    return points_m, np.cumsum([0, *map(len, directions)])
 
 
 def _mark_streets(extent: _Extent, directions: Sequence[complex]) -> NDArray[np.bool_]:
@@ -88,9 +108,11 @@ def tabulate_crossing_areas(
     for index, key in enumerate(intersections):
         plan, (shown, assumed) = maps.get(key, NO_MAP), _list_leg_directions(history.get(key))
         is_crosswalk = _mark_crosswalks(plan)
+        # A fault can also hide the far side of a T, where a leg has too little traffic to show.
+        possible = [*assumed, *(-item for item in assumed if _is_stem(item, assumed))]
         for is_incomplete, (vehicles, pedestrians) in enumerate(_EXTENTS):
             sums[index, is_incomplete, :, 1:, 1:] = (
-                _mark_streets(vehicles, assumed if is_incomplete else shown),
+                _mark_streets(vehicles, possible if is_incomplete else shown),
                 _mark_streets(pedestrians, () if plan.crosswalks else assumed) | is_crosswalk,
             )
         if key in hidden_cells:
