@@ -406,3 +406,4 @@ No second reader has seen the test changes after ee86ac6c. Those remove the test
 - `test_archive_of_another_site_or_format_is_refused` uses format 99, since 4 now exists.
 
 `test_driver_of_a_bus_is_no_pedestrian` is unchanged and still expected to fail. Its name now says that the bus has not moved.
+- `test_link_outside_the_token_is_reported_and_a_refused_token_gets_the_form` failed once under load, because its mock refused a panel that was still loading, which reloaded the page before the click. The mock now spares those requests. Its assertions are unchanged.
