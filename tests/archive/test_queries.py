@@ -333,6 +333,17 @@ def test_intersection_without_a_rate_ranks_by_the_conflicts_that_were_seen(tmp_p
     ]
 
 
+def test_briefly_observed_intersection_ranks_by_the_conflicts_that_were_seen(tmp_path):
+    scene, archive, period = Scene(), Archive(str(tmp_path)), range(MIDNIGHT, MIDNIGHT + 600)
+    for offset, intersection in ((100, 0), (100, 1), (400, 1)):
+        scene.add_step_out(MIDNIGHT + offset, intersection=intersection)
+    scene.rectangles = {(frame, 1): [(0, 0, 42, 42, 2)] for frame in period[50:]}
+    archive.write_period(scene.list_outcomes, period)
+    rows = archive.run_query("conflicts", "--rank=rate")
+    assert [row["intersection"] for row in rows] == ["1", "0"]
+    assert float(rows[0]["conflicts_per_hour"]) == 0
+
+
 def test_day_of_format_2_gives_the_same_ranking_before_and_after_its_upgrade(tmp_path):
     scene, archive, period = Scene(), Archive(str(tmp_path)), range(MIDNIGHT - 600, MIDNIGHT)
     for offset, intersection in itertools.product((100, 400), range(2)):

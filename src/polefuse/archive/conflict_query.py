@@ -202,8 +202,8 @@ def rank_intersections(
 
     def get_sort_key(item: IntersectionRank) -> list[float]:
         rate = item.conflicts_per_hour
-        if rate is None and item.expected_count is not None:  # The true rate is at least this.
-            rate = item.expected_count * _HOUR_FRAMES / len(query.period)
+        if item.expected_count is not None:  # The rate of the whole period is at least this.
+            rate = max(rate or 0, item.expected_count * _HOUR_FRAMES / len(query.period))
         values = [-1 if value is None else value for value in (rate, item.max_severity)]
         return values if key is RankingKey.RATE else values[::-1]
 
