@@ -26,6 +26,16 @@ def test_pole_with_a_turned_sensor_is_excluded_until_its_repair(names, turn_deg,
     assert_no_faults(site, 140)
 
 
+@pytest.mark.parametrize("seed", [1, 2])
+def test_pole_with_a_slow_turned_camera_beside_a_fast_radar_stays_excluded(seed):
+    site = TwoSensorSite(seed, CAMERA_AND_RADAR, 3, rates_hz=(2,), radar_rate_factor=5)
+    assert_no_faults(site, 25)
+    site.turns_deg["camera"] = 15
+    site.run_until(site.convert_time(50))
+    for health in watch_site(site, 75):
+        assert health.weights.tolist() == [0, 1, 1]
+
+
 def test_sensor_that_turns_too_little_to_split_moving_vehicles_is_found():
     site = TwoSensorSite(6, HALVES, 3)
     site.run_until(site.convert_time(25))

@@ -33,7 +33,7 @@ poles that saw it.
 
 In each frame:
 - Keep sightings. Module: `collection`, `sightings`. Each pole's newest token of every object is
-  kept for 0.8 s, so that poles can be compared at a small budget too.
+  kept for 0.8 s, so that poles can be compared at a small budget too, and with all their sensors.
 - Detect jumps. Module: `knocks`, `landmarks`, `knock_fit`. The objects of an upload become
   landmarks, and its next sightings are tested against them for up to 2.5 s. A turn, a shift or a
   delay is accepted at log-odds of 6.5. A knock is applied, and refined for 5 s. A delay of 0.23 to
@@ -130,6 +130,7 @@ Limits
   It then becomes a proposal, if other poles see the same road users.
 - One sensor of a pole that turns by about 5° or less may stay unnamed, since the correction of the
   whole pole divides the error between its sensors.
+- So may one with a narrow field beside a wide one, if most vehicles never enter that field.
 - One turned sensor of a pole without partners is found only if its turn was taken for a knock.
 - The test for a knock is statistical. Only an inertial sensor on the pole would make it independent
   of traffic.

@@ -57,14 +57,20 @@ def collect_sightings(
     # A detector that has no candidates at all may send no complete upload either.
     is_empty = not (len(tokens) or monitor.alive_mask) and monitor.covered_frame == frame
     is_empty &= frame - monitor.upload_frame > _MAX_GAP_FRAMES or not monitor.sighting_count
-    is_empty &= new_candidates > 0 and workspace.table.parameters[0].reads_detections != 0
+    reads_detections = workspace.table.parameters[0].reads_detections != 0
+    is_empty &= new_candidates > 0 and reads_detections
     is_complete = new_candidates == 1 or is_empty
     # A large upload replaces most sightings, so only those that get compared are needed.
     is_small = len(tokens) < _LARGE_UPLOAD_TOKENS and not is_complete
     is_small &= not group.is_dormant or len(tokens) <= _LARGE_RATE_TOKENS * gap_frames
     is_needed = is_due or is_small or frame - monitor.upload_frame > group.period
-    if not (is_needed and (len(tokens) or is_complete)):
+    # The images of a slow sensor beside a fast one may all fall between the due frames.
+    is_awaited = pole.sent_mask & monitor.awaited_mask != 0
+    if not ((is_needed or is_awaited) and (len(tokens) or is_complete)):
         return
+    unsent_mask = monitor.alive_mask * reads_detections
+    if is_due or is_awaited:
+        monitor.awaited_mask = unsent_mask * is_due
     prefetch_rows(state.monitors, row, 1)
     prefetch_rows(state.sightings[row], 0, len(tokens))
     for token in tokens:
@@ -72,7 +78,7 @@ def collect_sightings(
     monitor.is_complete, sightings = is_complete, state.sightings[row]
     detect_standstill(monitor, tokens, frame)
     first_frame = frame if is_complete else frame - MAX_SIGHTING_AGE_FRAMES
-    remove_sightings(monitor, sightings, tokens, first_frame)
+    remove_sightings(monitor, sightings, tokens, first_frame, unsent_mask)
     range_m = _RANGE_MARGIN_M + measure_length(complex(pole.x_m, pole.y_m) - group.centre_m)
     add_sightings(monitor, sightings, pole, tokens, slots, frame, range_m)
     prefetch_trials(state, row, len(tokens))

@@ -63,18 +63,23 @@ def _describe_slot(sighting: Record, token: Record, estimate: Record, rotation: 
 
 @internal_kernel
 def remove_sightings(
-    monitor: Record, sightings: RecordArray, tokens: RecordArray, first_frame: int
+    monitor: Record, sightings: RecordArray, tokens: RecordArray, first_frame: int, kept_mask: int
 ) -> None:
-    """Remove the sightings from before first_frame, and those that the pole's tokens replace."""
+    """Remove the sightings from before first_frame, and those that the pole's tokens replace.
+
+    Any token replaces a sighting without a slot, unless kept_mask has that sighting's token index.
+    """
     count, slot_mask = 0, 0  # bit i is set if a token's slot_index is i modulo 64
     for token in tokens:
         slot_mask |= 1 << (token.slot_index & 63)
     for index in range(monitor.sighting_count * (monitor.upload_frame >= first_frame)):
         sighting = sightings[index]
-        if sighting.frame < first_frame or (len(tokens) and sighting.slot_index == NO_SLOT):
+        if sighting.frame < first_frame:
             continue
         is_replaced = False
-        if slot_mask >> (sighting.slot_index & 63) & 1:
+        if sighting.slot_index == NO_SLOT:
+            is_replaced = len(tokens) > 0 and not kept_mask >> sighting.token_index & 1
+        elif slot_mask >> (sighting.slot_index & 63) & 1:
             for token in tokens:
                 is_replaced |= token.slot_index == sighting.slot_index
         sightings[count] = sighting

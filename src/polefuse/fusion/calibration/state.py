@@ -174,6 +174,7 @@ MONITOR_DTYPE: Final = np.dtype(
         ("upload_frame", np.int64),  # of its newest sightings
         ("received_frame", np.int64),  # of its newest tokens, which may have been skipped
         ("alive_mask", np.int64),  # the unsent token indices that hold their previous candidates
+        ("awaited_mask", np.int64),  # alive_mask at its newest due upload; see collection.py
         ("is_complete", np.bool_),  # its newest upload held all of its candidates
         ("covered_frame", np.int64),  # the newest in which it would have sent any new candidate
         ("is_partly_blind", np.bool_),  # in covered_frame, only some of its sensors worked
