@@ -64,3 +64,10 @@ def test_lasting_range_errors_of_a_distant_neighbour_cause_no_false_car():
     scene = build_street(300)
     counts = start_neighbours(scene, range_error_m=4).count_errors(scene, 150)
     assert counts["missed"] + counts["false"] < 0.03 * counts["road_users"]
+
+
+@pytest.mark.parametrize("seed", [400, 404])
+def test_wrong_survey_with_range_errors_is_not_taken_for_another_lane(seed):
+    scene = build_street(seed)
+    counts = start_neighbours(scene, shift_m=3j, range_error_m=5).count_errors(scene, 150)
+    assert counts["missed"] + counts["false"] < 0.15 * counts["road_users"]

@@ -23,6 +23,7 @@ _SAMPLE_RETENTION: Final = 0.995  # per sample
 # A sum of votes gains 1 minus its share for each sample that agrees, and decides from _MIN_VOTES.
 _MIN_VOTES: Final = 2.0
 _INCONSISTENT_SHARE, _MATCHED_SHARE, _RANGE_ERROR_SHARE = 0.4, 0.95, 0.4
+_ISOLATED_MATCHED_SHARE: Final = 0.7
 # A vehicle fits the mean offset within this distance along its course, and standard deviations.
 _ALONG_TOLERANCE_M, _ALONG_SIGMAS = 1.0, 1.5
 # A detection is in another lane beyond this distance, and standard deviations.
@@ -93,9 +94,13 @@ def _add_vote(votes: NDArray[np.float32], index: int, is_agreeing: bool, share: 
 
 
 @internal_kernel
-def record_offer(pole: Record, index: int, is_matched: bool) -> None:
-    """Record the first offer of a token in bin index, at a position that the own poles face."""
-    _add_vote(pole.match_votes, index, is_matched, _MATCHED_SHARE)
+def record_offer(pole: Record, index: int, is_matched: bool, is_isolated: bool) -> None:
+    """Record the first offer of a token in bin index, at a position that the own poles face.
+
+    A match with a vehicle that is_isolated counts more, since it is rarely one by chance.
+    """
+    share = _ISOLATED_MATCHED_SHARE if is_isolated else _MATCHED_SHARE
+    _add_vote(pole.match_votes, index, is_matched, share)
 
 
 @internal_kernel

@@ -184,12 +184,27 @@ def _sample_large_offset(workspace: Workspace, token: Record) -> None:
 
 
 @internal_kernel
+def _is_isolated_match(workspace: Workspace, token: Record) -> bool:
+    """Return whether the token's slot moves, and no other one with priority moves alike near it."""
+    slots = workspace.table.slots
+    if not is_moving(slots[token.slot_index]):
+        return False
+    count = find_neighbours(workspace.grid, token.x_m, token.y_m, MAX_OFFSET_M, 0.5)
+    for index in workspace.grid.neighbours[:count]:
+        is_alike = is_in_lockstep(slots[index], slots[token.slot_index])
+        if is_alike and index != token.slot_index and _has_priority(workspace, index, token):
+            return False
+    return True
+
+
+@internal_kernel
 def conclude_first_offer(workspace: Workspace, token: Record) -> bool:
     """Learn from the token's match, which only a suspect one keeps. Return whether to link it."""
     table, pole, index = workspace.table, workspace.poles[token.pole_row], _find_offset_bin(token)
     row, centres_xy_m = pole.intersection_row, workspace.grid.centres_xy_m
     if _is_foreign_token(centres_xy_m, row, _CORE_RADIUS_M**2, token):
-        record_offer(pole, index, token.slot_index != NO_SLOT and not token.is_repeat)
+        is_matched = token.slot_index != NO_SLOT and not token.is_repeat
+        record_offer(pole, index, is_matched, is_matched and _is_isolated_match(workspace, token))
     if token.slot_index != NO_SLOT:
         slot = table.slots[token.slot_index]
         if not token.is_repeat:
