@@ -45,3 +45,24 @@ Surveys that are 2 to 12 m or 1 to 2° off are within a point of before. At 4°,
 **Tests.** `tests/sector/test_neighbour_poles.py`.
 
 **New seeds.** On seeds 400 to 407, dense lanes 3.5 m apart miss 7% of the cars in the first 21 s, and none later. Sparse ones miss 1 to 6%. The last row has 29 false cars per 100, and is an expected failure under `neighbours_survey`.
+
+## Range errors with a wrong survey
+
+The two cases are not the same statistically, as I had claimed above: only in dense traffic do 85% of another lane's tokens match by chance.
+A detection that matches a moving vehicle which has no other one in lockstep within 22 m is therefore counted against a share of 70% instead of 95%. Cells are missed and false cars per 100.
+
+| Scene | Seeds 400 to 411: before | 70% (chosen) | 85% | New seeds 500 to 515: before | 70% |
+|---|---|---|---|---|---|
+| A survey 3 m off, with range errors | 0, 36 | 0, 5.7 | 0, 6.5 | 0, 30 | 0, 5.0 |
+| The same to the other side | 0, 45 | 0, 4.0 | | | |
+| An exact survey, with range errors | 0, 0.1 | 0, 0.1 | | | |
+| Lanes 3.5 m apart, with a spacing of 14 m | 1.5, 0 | 1.5, 0 | | | |
+| 25 m | 2.2, 0 | 2.2, 0 | | 1.4, 0 | 1.4, 0 |
+| 48 m | 6.3, 0 | 7.2, 0 | 7.1, 0 | 7.3, 0 | 7.4, 0 |
+| 7 m apart, with 48 m | 4.7, 0.3 | 4.7, 0.3 | | 2.8, 0.2 | 2.8, 0.2 |
+
+**Test.** `test_wrong_survey_with_range_errors_is_not_taken_for_another_lane`.
+
+**Cost.** Two of the 96 runs with separate lanes missed more cars: 13 instead of 0 per 100, and 8 instead of 6. Each matched first offer near a centre also searches the grid once, which was not timed.
+
+**Still open.** Up to 10 cars per 100 are false in single scenes, so the expected failure stays. I did not trace those.

@@ -19,6 +19,6 @@ and [weak standing road users](bug-cluttered-sensor-never-confirms-waiting-car.m
 | Fusion's CPU time at e21cabbe, with `compact` and with `detections` | | 1, 1 | 1.00, 1.03 |
 
 - The recordings' additional false objects come from the lower prior of transient sources.
-- The rise with a turned sensor is mostly seed 7031, whose sensor is no longer flagged. It is the same just before these changes, and was not traced.
+- The rise with a turned sensor is mostly seed 7031, whose sensor is no longer flagged. It is the same just before these changes; [the cause](bug-slow-sensor-hidden-from-calibration.md) is older.
 - I did not trace the gain of fitted PETS. An earlier revision had 96.7, so the fit probably varies that much.
 - The hazard AP of the external scenes fell from 63.7 to 63.0.

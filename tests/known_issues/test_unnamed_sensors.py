@@ -1,5 +1,7 @@
 """Faulty sensors that keep their pole fused, and ghosts that exclude a correct one."""
 
+from benchmarks.sensor_layouts.layouts import draw_layout
+from benchmarks.sensor_layouts.scoring import score_layout
 from tests.support.fusion.proposals import watch_site
 from tests.support.fusion.turned_sensors import CAMERA_AND_RADAR, HALVES, GhostSite, TwoSensorSite
 from tests.support.known_issues import mark_known_issue
@@ -11,6 +13,22 @@ def test_pole_with_one_sensor_slightly_turned_is_found():
     site.run_until(site.convert_time(25))
     site.turns_deg["left"] = -5
     site.run_until(site.convert_time(70))
+    counts = site.count_errors(90)
+    assert counts["false"] < 0.01 * counts["road_user"]
+
+
+@mark_known_issue("vehicles that never enter the radar's field count against its turn")
+def test_pole_with_one_sensor_turned_in_a_narrow_field_is_found():
+    counts = score_layout(draw_layout(7089)._replace(fault="turned", faulty_sensor=2))
+    assert counts["false"] < 0.04 * counts["visible"]
+
+
+@mark_known_issue("fusion joins the late copies of moving vehicles, so those cast no vote")
+def test_pole_with_one_sensor_slow_and_late_is_found():
+    site = TwoSensorSite(1, CAMERA_AND_RADAR, 3, rates_hz=(5,), radar_rate_factor=2)
+    site.run_until(site.convert_time(25))
+    site.lags_s["camera"] = 0.5
+    site.run_until(site.convert_time(60))
     counts = site.count_errors(90)
     assert counts["false"] < 0.01 * counts["road_user"]
 

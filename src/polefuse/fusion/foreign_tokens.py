@@ -202,13 +202,15 @@ def conclude_first_offer(workspace: Workspace, token: Record) -> bool:
     """Learn from the token's match, which only a suspect one keeps. Return whether to link it."""
     table, pole, index = workspace.table, workspace.poles[token.pole_row], _find_offset_bin(token)
     row, centres_xy_m = pole.intersection_row, workspace.grid.centres_xy_m
+    is_detection = table.parameters[0].reads_detections > 0
     if _is_foreign_token(centres_xy_m, row, _CORE_RADIUS_M**2, token):
         is_matched = token.slot_index != NO_SLOT and not token.is_repeat
-        record_offer(pole, index, is_matched, is_matched and _is_isolated_match(workspace, token))
+        is_isolated = is_detection and is_matched and _is_isolated_match(workspace, token)
+        record_offer(pole, index, is_matched, is_isolated)
     if token.slot_index != NO_SLOT:
         slot = table.slots[token.slot_index]
         if not token.is_repeat:
-            record_match(pole, index, slot, token, table.parameters[0].reads_detections > 0)
+            record_match(pole, index, slot, token, is_detection)
         token.is_suspect |= has_range_errors(pole, index) and may_be_range_error(slot, token)
     if table.counters[0].frame % _SAMPLE_PERIOD_FRAMES == 0 and not token.is_repeat:
         _sample_large_offset(workspace, token)
