@@ -9,7 +9,7 @@
 
 **Fix.** With detections, the upload that carries the tokens which a sampled one left unsent is collected too. A sighting without a slot stays for its 0.8 s while the pole says that its token is alive. No threshold changed, and feature tokens are handled as before.
 
-Layouts have 2 to 4 poles, of which one has two sensors. The other scenes have a camera and a radar on each pole, one of them 2 to 5 times slower; no choice was made on their seeds, 500 to 514.
+Layouts have 2 to 4 poles, of which one has two sensors. The other scenes have a camera and a radar on each pole, one of them 2 to 5 times slower; no choice was made on their seeds, 500 to 511.
 
 | Scenes | 92a1e520 | 619cc8bc | Now |
 |---|--:|--:|--:|
@@ -17,7 +17,12 @@ Layouts have 2 to 4 poles, of which one has two sensors. The other scenes have a
 | Their false objects per 100, over the whole run | 9.2 | 9.5 | 5.5 |
 | Layout 7031: seconds until named; false per 100 | 11; 10 | Never; 20 | 31; 13 |
 | 40 layouts from 8000, without a fault: false per 100; pole-seconds named | | 0.05; 455 | 0.05; 455 |
-@TABLE@
+| 11 whose slow sensor turns by 8 to 20°: found; seconds named, of 550 | | 5; 145 | 11; 473 |
+| 11 whose slow sensor is 0.5 s late: found | | 0 | 1, for 2 s |
+| 11 knocks and 11 shifts of 4 m: found | | All | All |
+| Healthy poles named in 12 skewed crossings with occluding trucks, half with a queue of seven | | 0 | 0 |
+| In 12 scenes with trailers behind 30% of the vehicles, and at 11 lone poles | | 0 | 0 |
+| In 12 scenes with echoes beside 30% | | 1, for 29 s | The same one |
 
 The layouts without a fault include nights in which cameras detect nobody, which explained the one of their exclusions that I traced.
 
@@ -29,6 +34,7 @@ The layouts without a fault include nights in which cameras detect nobody, which
 **Test.** `test_pole_with_a_slow_turned_camera_beside_a_fast_radar_stays_excluded`.
 
 **Cost.** Such a pole has up to twice as many uploads collected and tested for a knock; that was not timed.
+Trailers cast more votes too: their sum was higher in 2 of 12 scenes, at most 4 against the threshold of 6. One of the 11 turned sensors was still excluded 45 s after its repair.
 
 **Open,** under `with_one_sensor`.
 

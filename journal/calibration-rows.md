@@ -33,4 +33,4 @@ Each was run on new seeds from 300, after [the test of lone poles](bug-lone-pole
 | A 5° turn of a lone pole is missed. | 12 of 12 are corrected within 0.5 s. | The same |
 | Ghosts beside most vehicles exclude their pole. | With 80%, 3 of 3 scenes with echoes, and 1 of 3 with trailers | Open, as `ghosts_beside_most`. A sensor that turns in a shared view gives the same tokens. No attempt. |
 | A turned sensor's road users are unobserved at the wrong position. | Reproduced | [Fixed](bug-turned-sensor-hides-road-users.md) |
-| Learned coverage is lost at a restart. | Reproduced for replicas and for agents | Open, as `learned_coverage`. It errs on the safe side. No attempt. |
+| Learned coverage is lost at a restart. | Reproduced for replicas and for agents | Open, as `learned_coverage`. It errs on the safe side. [Attempts](bug-learned-coverage-lost-at-restart.md). |
