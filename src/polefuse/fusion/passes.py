@@ -23,6 +23,11 @@ from polefuse.fusion.links import prefetch_links
 from polefuse.fusion.misses import select_due_slots, tabulate_coverage
 from polefuse.fusion.noise_floor import apply_noise_floor, update_noise_floor
 from polefuse.fusion.noise_scale import apply_noise_scale
+from polefuse.fusion.outdated_slots import (
+    mark_outdated_slots,
+    renew_outdated_ids,
+    withhold_outdated_slots,
+)
 from polefuse.fusion.overlap import ERROR_SAMPLES
 from polefuse.fusion.pair_features import PAIR_FEATURE_DTYPE
 from polefuse.fusion.pair_history import PAIR_DTYPE
@@ -142,6 +147,7 @@ def measure_batch(
         pole.view_age_s = pole.latency_s + view_ages_s[row]
         workspace.pole_weights[row] = pole.weight
     index_batch(workspace.poles, *batch)
+    mark_outdated_slots(workspace, frame, frame_count, coverage)
     frame_count = advance_slots(reference, frame, frame_count)
     _measure_poles(workspace, batch, token_lags_s, coverage)
     return frame_count
@@ -163,6 +169,7 @@ def _estimate_due_slots(workspace: Workspace, frame_count: int) -> None:
 @kernel
 def estimate_slots(reference: Reference, frame_count: int) -> None:
     """Apply the sums of the slots that are due, and update their estimates."""
+    renew_outdated_ids(reference.value.table)
     _estimate_due_slots(reference.value, frame_count)
 
 
@@ -190,13 +197,14 @@ def publish_frame(
     table, poles, centres_xy_m = workspace.table, workspace.poles, workspace.grid.centres_xy_m
     slots, result_count = table.slots[: table.counters[0].slot_limit], len(workspace.own_pole_rows)
     score_distant_slots(table, centres_xy_m)
+    is_incomplete = np.empty(result_count, np.bool_)
+    for row in range(result_count):
+        is_incomplete[row] = table.refused_birth_counts[row] > 0
+    withhold_outdated_slots(table, is_incomplete)
     indices = workspace.publishable_indices[: table.counters[0].publishable_count]
     nearby = select_objects(slots, indices, centres_xy_m, result_count)  # only these form hazards
     offsets, members = add_distant_objects(table.distant_areas, slots, MIN_OBJECT_SCORE, *nearby)
     objects = build_object_table(table, offsets, members, centres_xy_m)
-    is_incomplete = np.empty(result_count, np.bool_)
-    for row in range(result_count):
-        is_incomplete[row] = table.refused_birth_counts[row] > 0
     mark_crowds(objects, is_incomplete)
     pairs = _collect_pairs(slots, nearby[0], nearby[1], workspace.pairs)
     features = np.empty(len(pairs) * (len(workspace.recording.features) > 0), PAIR_FEATURE_DTYPE)

@@ -24,6 +24,7 @@ POLE_DTYPE: Final = np.dtype(
         ("sent_mask", np.int64),  # bit i is set if this frame's batch has token index i
         ("alive_mask", np.int64),  # this frame's Coverage.is_token_alive; 0 for feature tokens
         *((name, np.int64) for name in ("intersection_row", "token_start", "token_end")),
+        ("silent_frame_count", np.int64),  # since its last upload; see outdated_slots.py
         ("radar_share", np.float32),  # of its recent tokens
         ("weight", np.float32),
         # The estimated pose.

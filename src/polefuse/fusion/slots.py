@@ -252,7 +252,8 @@ SLOT_DTYPE: Final = np.dtype(
         ("duplicate_index", np.int32),  # a slot that may follow the same road user, or NO_SLOT
         ("hidden_class_index", np.int32),  # of a road user that it may hide, or NO_CLASS
         ("doubt", np.float32),  # in [0, 1); see existence/ranking.py
-        ("padding", np.float32, 6),
+        ("outdated_state", np.int32),  # see outdated_slots.py
+        ("padding", np.float32, 5),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64
@@ -290,6 +291,7 @@ COUNTER_DTYPE: Final = np.dtype(
         ("refused_birth_count", np.int64),
         ("publishable_count", np.int64),  # of Workspace.publishable_indices
         ("frame", np.int32),
+        ("has_outdated_slots", np.int32),  # see outdated_slots.py
     ]
 )
 
