@@ -6,7 +6,7 @@
 
 **Fix.** A slot is outdated once none of its poles has uploaded for 2.5 s (`fusion/outdated_slots.py`). That also covers the objects of one silent pole, and those that a new owner takes from an old result. A slot that its poles miss is hidden instead, and keeps its ID as before.
 
-- With detections, it gets a new ID, and scores at most 0.25 until it has a token. The result has `is_incomplete` meanwhile. It keeps its evidence, so a weak standing road user returns with its first token.
+- With detections, it gets a new ID, and scores at most 0.25 until it has a token. Its poles are silent or `recovering` meanwhile, so their ground is unobserved. It keeps its evidence, so a weak standing road user returns with its first token.
 - With feature tokens, the same holds for a standing slot of one pole, which could need 24 s to be confirmed again. Any other is removed.
 
 ## Options
@@ -23,6 +23,7 @@ Replays of five field worlds with six intersections and all tokens, and of 15 ra
 | The fix | 5.4, 21; 1.5, 3.8 | 0 | 0.4, 25; 0.7, 2.1 | 0 |
 
 I expected that a standing slot with a narrow gate could keep its ID. But a queue that advances by one car puts another car into that gate, so 3% still moved. No variant that continues IDs reached zero.
+My first version also set `is_incomplete` while a slot was withheld. That made the whole intersection unobserved for one silent pole, and failed six tests of coverage.
 
 | Gap, in the field world | 2 s | 2.5 s | 3.5 s |
 |---|---|---|---|

@@ -65,15 +65,14 @@ def test_ids_continue_after_2_s_of_skipped_frames():
     assert list_confident_ids(scene.advance_frames(1, stride=20).objects) == expected_ids
 
 
-def test_standing_object_of_a_silent_pole_is_withheld_with_a_flag_until_its_next_token():
+def test_standing_object_of_a_silent_pole_is_withheld_until_its_next_token():
     scene = Scene([Actor(12 + 9j)])
     old_ids = list_confident_ids(scene.advance_frames(60, [0]).objects)
     scene.step += 30
     fused = scene.fusion.fuse_frame(FIRST_FRAME + scene.step, *scene.measure_actors([]))
     assert len(old_ids) == 1 and not list_confident_ids(fused.objects)
-    assert fused.is_incomplete[0]
     fused = scene.advance_frames(1, [0])
-    assert len(list_confident_ids(fused.objects) - old_ids) == 1 and not fused.is_incomplete[0]
+    assert len(list_confident_ids(fused.objects) - old_ids) == 1
 
 
 def test_detected_vehicle_that_took_the_position_of_another_in_a_radio_gap_has_a_new_id():
@@ -90,4 +89,6 @@ def test_detected_vehicle_that_took_the_position_of_another_in_a_radio_gap_has_a
     outcomes = site.run_frames(25)
     assert len(old_ids) == 1 and len(list_confident_ids(outcomes[-1].objects)) == 1
     assert not any(old_ids & list_confident_ids(item.objects) for item in outcomes)
+    for item in outcomes:
+        assert list_confident_ids(item.objects) or item.is_incomplete[0] or item.abstain_reasons[0]
     assert outcomes[-1].objects.class_indices[0] == BUS and not outcomes[-1].is_incomplete[0]

@@ -2,15 +2,13 @@
 
 Their predictions are metres off, and a queue may have advanced by one vehicle, so the next token
 may be another road user's. Such a slot is removed, or it gets a new ID and is withheld until it
-has a token. A slot that its poles report as absent is hidden, and not outdated.
+has a token; `sector.coverage` names its poles meanwhile. A slot that its poles report as absent is
+hidden, and not outdated.
 """
 
 from typing import Final
 
-import numpy as np
-from numpy.typing import NDArray
-
-from polefuse.constants import REPLICA_COUNT, SCORED_RADIUS_M
+from polefuse.constants import REPLICA_COUNT
 from polefuse.fusion.deferral import MAX_DEFERRED_SPEED_M_S
 from polefuse.fusion.interface import Coverage
 from polefuse.fusion.slots import VX, VY, Record, SlotTable, count_frames
@@ -76,8 +74,8 @@ def renew_outdated_ids(table: SlotTable) -> None:
 
 
 @internal_kernel
-def withhold_outdated_slots(table: SlotTable, is_incomplete: NDArray[np.bool_]) -> None:
-    """Lower the scores of those without a token, and set is_incomplete where that hides one."""
+def withhold_outdated_slots(table: SlotTable) -> None:
+    """Lower the scores of the marked slots that have had no token since."""
     counters = table.counters[0]
     slots = table.slots[: counters.slot_limit * counters.has_outdated_slots]
     counters.has_outdated_slots = 0
@@ -86,6 +84,4 @@ def withhold_outdated_slots(table: SlotTable, is_incomplete: NDArray[np.bool_]) 
             slot.outdated_state = _CURRENT
         if slot.is_active and slot.outdated_state:
             counters.has_outdated_slots = 1
-            if slot.estimate.score >= 0.5 and slot.centre_distance_m <= SCORED_RADIUS_M:
-                is_incomplete[slot.intersection_row] = True
             slot.estimate.score = min(slot.estimate.score, _MAX_WITHHELD_SCORE)

@@ -197,14 +197,14 @@ def publish_frame(
     table, poles, centres_xy_m = workspace.table, workspace.poles, workspace.grid.centres_xy_m
     slots, result_count = table.slots[: table.counters[0].slot_limit], len(workspace.own_pole_rows)
     score_distant_slots(table, centres_xy_m)
-    is_incomplete = np.empty(result_count, np.bool_)
-    for row in range(result_count):
-        is_incomplete[row] = table.refused_birth_counts[row] > 0
-    withhold_outdated_slots(table, is_incomplete)
+    withhold_outdated_slots(table)
     indices = workspace.publishable_indices[: table.counters[0].publishable_count]
     nearby = select_objects(slots, indices, centres_xy_m, result_count)  # only these form hazards
     offsets, members = add_distant_objects(table.distant_areas, slots, MIN_OBJECT_SCORE, *nearby)
     objects = build_object_table(table, offsets, members, centres_xy_m)
+    is_incomplete = np.empty(result_count, np.bool_)
+    for row in range(result_count):
+        is_incomplete[row] = table.refused_birth_counts[row] > 0
     mark_crowds(objects, is_incomplete)
     pairs = _collect_pairs(slots, nearby[0], nearby[1], workspace.pairs)
     features = np.empty(len(pairs) * (len(workspace.recording.features) > 0), PAIR_FEATURE_DTYPE)
