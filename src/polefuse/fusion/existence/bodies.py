@@ -4,12 +4,15 @@ import math
 from typing import Final, NamedTuple
 
 from polefuse.constants import BUS, PEDESTRIAN
+from polefuse.fusion.existence.fields import is_in_field
 from polefuse.fusion.geometry import measure_length, measure_square
-from polefuse.fusion.slots import VX, VY, Record
+from polefuse.fusion.slots import SENSORS_PER_POLE, VX, VY, Record, RecordArray
 from polefuse.jit import internal_kernel
 
 # The centres of two labels of one body are closer than its size by this much.
 _LABEL_MARGIN_M: Final = 0.2
+# Of two pedestrians or cyclists in disjoint fields. Pedestrians are then split from about 0.9 m.
+_UNSHARED_SIGMA_M: Final = 0.1
 
 
 class Body(NamedTuple):
@@ -23,12 +26,35 @@ class Body(NamedTuple):
 
 
 @internal_kernel
+def _is_faced(fields: RecordArray, poles: RecordArray, sensor_row: int, body: Body) -> bool:
+    row = sensor_row // SENSORS_PER_POLE
+    offset_m = body.position_m - complex(poles[row].x_m, poles[row].y_m)
+    return is_in_field(fields[row], poles[row], offset_m, body.class_index == PEDESTRIAN)
+
+
+@internal_kernel
+def are_unshared(
+    fields: RecordArray, poles: RecordArray, sensor_rows: tuple[int, int], first: Body, second: Body
+) -> bool:
+    """Return whether each small body lies outside the declared fields of the other's pole.
+
+    sensor_rows report first and second. One road user could then only be on the fields' border.
+    """
+    return not (
+        min(first.class_index, second.class_index) <= BUS
+        or _is_faced(fields, poles, sensor_rows[0], second)
+        or _is_faced(fields, poles, sensor_rows[1], first)
+    )
+
+
+@internal_kernel
 def compare_bodies(
-    first: Body, second: Body, slot: Record, margin_m: float, parameters: Record
+    first: Body, second: Body, slot: Record, margin_m: float, is_unshared: bool, parameters: Record
 ) -> float:
     """Return the log-odds of one road user against two. slot gives the axis and the velocity.
 
-    Two points of one body are at most its size and margin_m apart, up to their errors.
+    Two points of one body are at most its size and margin_m apart, up to their errors. is_unshared
+    is the result of are_unshared.
     """
     offset_m = first.position_m - second.position_m
     width_m, length_m = (first.width_m + second.width_m) / 2, (first.length_m + second.length_m) / 2
@@ -36,7 +62,7 @@ def compare_bodies(
     if (first.class_index == PEDESTRIAN) != (second.class_index == PEDESTRIAN):
         margin_m -= _LABEL_MARGIN_M
     elif min(first.class_index, second.class_index) > BUS:
-        sigma_m = parameters.small_body_sigma_m
+        sigma_m = _UNSHARED_SIGMA_M if is_unshared else parameters.small_body_sigma_m
     # Poles differ in their timing, which displaces a road user along its velocity only.
     lead_m = parameters.body_timing_s * complex(slot.state[VX], slot.state[VY])
     share = (offset_m * lead_m.conjugate()).real / (measure_square(lead_m) + 1e-6)

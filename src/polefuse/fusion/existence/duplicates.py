@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 
 from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN
-from polefuse.fusion.existence.bodies import Body, compare_bodies
+from polefuse.fusion.existence.bodies import Body, are_unshared, compare_bodies
 from polefuse.fusion.existence.sensors import (
     get_bias_variance,
     get_detection_probability,
@@ -93,7 +93,12 @@ def _compare_slots(workspace: Workspace, state: ModelState, index: int, other_in
     variance_m2_s2 = 1 + 2 * (_sum_variances(slot, VX) + _sum_variances(other, VX))
     belief = state.beliefs[index]
     parameters = state.parameters[0]
-    log_odds = compare_bodies(first, second, other, 0.0, parameters)
+    sensor_rows = (
+        state.views[index, belief.owner_index].sensor_row,
+        state.views[other_index, state.beliefs[other_index].owner_index].sensor_row,
+    )
+    is_unshared = are_unshared(state.fields, workspace.poles, sensor_rows, first, second)
+    log_odds = compare_bodies(first, second, other, 0.0, is_unshared, parameters)
     is_young = belief.token_count < _MAX_AVERAGED_COUNT and belief.seed_class_index == NO_CLASS
     # A new slot's larger variance excuses a gap, but must not weaken the evidence of an overlap.
     if (
@@ -106,7 +111,7 @@ def _compare_slots(workspace: Workspace, state: ModelState, index: int, other_in
         first = Body(
             first.position_m, variance_m2, first.class_index, first.length_m, first.width_m
         )
-        log_odds = compare_bodies(first, second, other, 0.0, parameters)
+        log_odds = compare_bodies(first, second, other, 0.0, is_unshared, parameters)
     age = count_frames(belief.birth_frame, belief.hit_frame) + 1
     weight = min(age / _SETTLED_FRAMES, 1.0)
     return float(log_odds - weight * measure_square(difference_m_s) / variance_m2_s2)

@@ -10,11 +10,11 @@ import numpy as np
 from polefuse.codec.detection_tokens import CLASS_SIZES_M
 from polefuse.constants import BUS, CAR, CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.displacement import displace_slot
-from polefuse.fusion.existence.bodies import Body, compare_bodies
+from polefuse.fusion.existence.bodies import Body, are_unshared, compare_bodies
 from polefuse.fusion.existence.classes import get_label
 from polefuse.fusion.existence.sensors import get_bias_variance, record_bias
 from polefuse.fusion.existence.state import NO_TOKEN, ModelState
-from polefuse.fusion.existence.views import clear_view, is_teaching
+from polefuse.fusion.existence.views import clear_view, get_position, is_teaching
 from polefuse.fusion.geometry import measure_square
 from polefuse.fusion.grid import insert_slot
 from polefuse.fusion.interface import NO_SLOT
@@ -58,22 +58,27 @@ def _get_class(slot: Record, view: Record) -> int:
 
 @internal_kernel
 def _get_body(state: ModelState, slot: Record, view: Record) -> Body:
-    """Return what the view reports, relative to the slot."""
+    """Return what the view reports."""
     class_index = _get_class(slot, view)
     length_m, width_m = CLASS_SIZES_M[0, class_index], CLASS_SIZES_M[1, class_index]
     # After a start, the sensor's scatter is not measured yet, but the view's own tokens show it.
     count, own_m2 = view.residual_count, _SCATTER_SHARE * view.residual_variance_m2
     variance_m2 = max(view.scatter_m2 / count, own_m2 / (count - 1))
     variance_m2 += get_bias_variance(state.sensors[view.sensor_row], state.parameters[0])
-    return Body(complex(view.mean_residual_m), float(variance_m2), class_index, length_m, width_m)
+    position_m = get_position(slot) + complex(view.mean_residual_m)
+    return Body(position_m, float(variance_m2), class_index, length_m, width_m)
 
 
 @internal_kernel
-def _compare_views(state: ModelState, slot: Record, view: Record, other: Record) -> float:
+def _compare_views(
+    state: ModelState, poles: RecordArray, slot: Record, view: Record, other: Record
+) -> float:
     """Return the log-odds that two steady views report one road user."""
     is_one_pole = view.sensor_row // SENSORS_PER_POLE == other.sensor_row // SENSORS_PER_POLE
     first, second = _get_body(state, slot, view), _get_body(state, slot, other)
-    return compare_bodies(first, second, slot, _SENSOR_OFFSET_M * is_one_pole, state.parameters[0])
+    sensor_rows, margin_m = (view.sensor_row, other.sensor_row), _SENSOR_OFFSET_M * is_one_pole
+    is_unshared = are_unshared(state.fields, poles, sensor_rows, first, second)
+    return compare_bodies(first, second, slot, margin_m, is_unshared, state.parameters[0])
 
 
 @internal_kernel
@@ -173,7 +178,7 @@ def check_split(workspace: Workspace, state: ModelState, index: int) -> None:
         if (class_index == PEDESTRIAN) != is_pedestrian:
             slot.hidden_class_index = class_index
         if view_index != first and _is_steady(views[first]):
-            candidate = _compare_views(state, slot, views[first], view)
+            candidate = _compare_views(state, workspace.poles, slot, views[first], view)
             # Vehicles that keep their offset while they drive are likelier one, seen by a wrongly
             # surveyed pole. If they are two, association separates them when their speeds differ.
             is_lockstep = is_moving and max(class_index, owner_class_index) <= BUS
