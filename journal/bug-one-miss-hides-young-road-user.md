@@ -20,3 +20,6 @@ so that also held for a road user in twenty images. Besides, such a detector mis
 
 **A later trace** of the 2 Hz site of `misses_and_clutter` (seed 71061) found no further defect. Its sensors score 0.5 to 0.55, and nearly every missed road user was absent from the newest image of the only sensor that saw it.
 The braking car was absent from five images in a row, and its prediction was 3 m off before its score fell below 0.5. No change was made.
+
+**The car that is listed again** (seed 71002) leaves the field while it starts. Its slot takes a false detection 2 m away after seven missed images, and another after six more. The model weighs both as designed, but does not know that a departure is likelier at the edge of an undeclared field.
+Four times the odds of a departure lowered that site's false objects from 8 to 3. On 24 new sites it lowered them from 45 to 42 of 53,320, and raised the missed ones from 74 to 88. It was not kept.

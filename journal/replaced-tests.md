@@ -374,7 +374,6 @@ The schedules' checker now allows `NOT_YET` for a frame that a saturated worker 
 - The mock in `test_map_follower.py` moves its centre in frame 100 instead of frame 1, so that it can be asked ahead.
 - `test_failed_detector_thread_stops_the_agent` breaks the detector after the pipeline's construction, which now runs it on the snapshot. Its assertion is unchanged.
 
-
 ## An independent check
 
 A tester model that wrote none of them compared the 43 test files that changed between 92a1e520 and c8e063e7. One change had hidden [a regression](bug-agent-deletes-pedestrians.md), and is undone.
@@ -407,3 +406,8 @@ No second reader has seen the test changes after ee86ac6c. Those remove the test
 
 `test_driver_of_a_bus_is_no_pedestrian` is unchanged and still expected to fail. Its name now says that the bus has not moved.
 - `test_link_outside_the_token_is_reported_and_a_refused_token_gets_the_form` failed once under load, because its mock refused a panel that was still loading, which reloaded the page before the click. The mock now spares those requests. Its assertions are unchanged.
+
+## Outdated slots and radars without speeds
+
+- `skipped_frames` is fixed. Its test is the first of `tests/fusion/test_outdated_slots.py`, with the same scene and assertion, two more kinds of gap, and a limit on false objects.
+- The scene of `radar_without_speeds` passes, and is in `tests/pole/test_speedless_radars.py`, where it also forbids an `alternative_class`. The expected failure now has the radar on another pole.

@@ -13,21 +13,9 @@ from tests.support.pole.coverage import (
     list_unobserved_zones,
     run_results,
 )
-from tests.support.pole.detectors import (
-    Detector,
-    DetectorCluster,
-    RoadUser,
-    build_cars,
-    list_nothing,
-)
+from tests.support.pole.detectors import Detector, DetectorCluster, RoadUser, list_nothing
+from tests.support.pole.speedless_radars import list_buses, list_cars, list_near_classes
 from tests.support.sector_cluster import START_NS
-
-
-class SpeedlessCluster(DetectorCluster):
-    def _detect_user(self, pole, detector, user):
-        detection = super()._detect_user(pole, detector, user)
-        detection.pop("radial_speed_m_s", None)
-        return detection
 
 
 def has_call(results):
@@ -49,16 +37,9 @@ def test_ground_that_a_running_detector_masks_becomes_unobserved():
 
 
 @mark_known_issue("a token without a radial speed counts as a camera's")
-def test_radar_without_speeds_leaves_a_bus_its_class():
-    list_cars = build_cars(8, 60)
-
-    def list_buses(time_s):
-        return [user._replace(class_name="bus") for user in list_cars(time_s)]
-
-    sensors = [Detector(list_buses, score=0.7), Detector(list_cars, "radar", score=0.95)]
-    results = run_results(SpeedlessCluster([sensors]), 50)
-    names = {item.class_name for result in results for item in result.objects if abs(item.x_m) < 20}
-    assert names == {"bus"}
+def test_radar_without_speeds_on_another_pole_leaves_a_bus_its_class():
+    sensors = [[Detector(list_buses, score=0.7)], [Detector(list_cars, "radar", score=0.95)]]
+    assert list_near_classes(sensors) == {("bus", None)}
 
 
 @mark_known_issue("a road user who waits there has the same detections")

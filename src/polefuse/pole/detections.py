@@ -46,6 +46,7 @@ from polefuse.pole.labels import (
     select_road_users,
 )
 from polefuse.pole.person_history import PersonHistory
+from polefuse.pole.radar_labels import RadarLabels
 from polefuse.wire.field_of_view import FieldOfView
 from polefuse.wire.long_range import MAX_LONG_RANGE_M
 
@@ -134,6 +135,7 @@ class DetectionEncoder:
         self._image_indices: dict[str, int | None] = {}  # of each sensor's newest image
         self._fields_m: dict[str, FieldOfView] = {}  # by sensor
         self._histories: dict[str, PersonHistory] = {}  # by sensor
+        self._radar_labels = RadarLabels()
         self._log_times_s: dict[str, float] = {}  # by message format
         self._fitted_sensors: dict[str, NoView] = {}  # their output before their first image
         self.service_state = ServiceState()
@@ -259,9 +261,10 @@ class DetectionEncoder:
             if label.role is Role.UNKNOWN:
                 self._log_warning(UNKNOWN_LABEL_WARNING, f"sensor {sensor!r:.60}", name)
         history = self._histories.get(sensor) or PersonHistory()
+        users = select_road_users(boxes, labels, capture_ns, history)
         if sensor in self._inputs:  # which limits the number of sensors
             self._histories[sensor] = history
-        users = select_road_users(boxes, labels, capture_ns, history)
+            self._radar_labels.add_image(sensor, capture_ns, users[0])
         return SensorImage(sensor, capture_ns, *users)
 
     def _store_image(

@@ -85,7 +85,8 @@ One body or two
 
 Two points of one body are at most its size apart. For a gap of z standard deviations beyond that
 size, the log-odds of one body are B = 2 - z²/2, and within it up to 4. The deviation holds both
-sensors' scatter and persistent errors, and 0.15 s of travel is free.
+sensors' scatter and persistent errors, and 0.15 s of travel is free. It is smaller for two
+pedestrians or cyclists that each lie outside the declared fields of the other's pole.
 
 - Two slots also have J. An image with both adds 0.7 log(P_d / q), up to 3, less up to 4 if its
   boxes overlap. An image with one subtracts up to 0.7. The weaker slot is removed at B - J > 4. It

@@ -28,6 +28,7 @@ from polefuse.pole.labels import (
     select_road_users,
 )
 from polefuse.pole.person_history import PersonHistory
+from polefuse.pole.radar_labels import RadarLabels
 from polefuse.simulation.scenario import MAX_DURATION_S, SiteSettings
 from polefuse.simulation.world.objects import RecordArray
 from polefuse.simulation.world.trajectories import (
@@ -174,9 +175,11 @@ def _read_images(directory: Path, pole_ids: NDArray[np.int64]) -> dict[int, list
     groups = np.split(order, np.searchsorted(indices[order], np.arange(1, len(keys))))
     images: dict[int, list[SensorImage]] = {pole: [] for pole in pole_ids.tolist()}
     histories = defaultdict[tuple[int, int], PersonHistory](PersonHistory)
+    radar_labels = defaultdict[int, RadarLabels](RadarLabels)
     for (pole, time_ns, sensor), rows in zip(keys.tolist(), groups, strict=True):
         image_labels = [labels[row] for row in rows.tolist()]
         users = select_road_users(detections[rows], image_labels, time_ns, histories[pole, sensor])
+        radar_labels[pole].add_image(names[sensor], time_ns, users[0])
         images[pole].append(SensorImage(names[sensor], time_ns, *users))
     for pole, own_images in images.items():
         if (count := len({image.sensor for image in own_images})) > MAX_SENSORS_PER_POLE:
