@@ -132,3 +132,12 @@ Pixelated masks, white ones, and those under 0.4% of the image are not looked fo
 
 On 16 new seeds per background, a running agent found 109 of 240 covers instead of 107, and a starting one 79 instead of 37. Shadows with sway or shift withdrew 5 of 160 scenes instead of 33.
 The nine other changes withdrew 19 of 720 instead of 17, and at a start 12 instead of 10.
+The alignment raises a check from about 5.6 ms to between 6 and 9 ms, on a busy machine.
+
+With the grain aligned, we tried again to find grey textured covers, now only where the snapshot has no detail. Neither rule was kept, and `grey_textured_cover` stays open.
+
+| An area also counts as changed if | Covers found, of 120 | Needless withdrawals, of 440 |
+|---|---|---|
+| Neither | 66 | 10 |
+| It has new detail | 72 | 30 |
+| It has lost its grain | 67 | 28 |
