@@ -388,3 +388,19 @@ def test_pedestrians_are_observed_if_their_crossings_are(
     )
     rows = Archive(str(tmp_path)).read_rows("minutes/coverage")
     assert all(row["observes_pedestrians"] for row in rows) == is_observed
+
+
+@pytest.mark.parametrize("blind_frame_count", [15, 20, 25])
+def test_turn_during_a_short_blindness_is_one_turn(tmp_path, blind_frame_count):
+    """Fusion then gives the car a new ID without a velocity, and lets the old one drive on."""
+    arc = [(6.4 + a * 2, -8 + 10 * math.sin(a), 8 - 10 * math.cos(a)) for a in np.arange(16) / 10]
+    scene, blind = Scene(), range(70, 70 + blind_frame_count)
+    key = scene.add_user(START, [(0, -40, -2), *arc, (16, 2, 40)], breaks=[blind])
+    (row,) = scene.objects[START + blind.stop, 0]
+    scene.objects[START + blind.stop, 0] = [(*row[:5], 0, 0, *row[7:])]
+    for index in range(14):
+        x_cm = -500 + 50 * (blind_frame_count + index)
+        prediction = (key, row[1], 700 - 50 * index, x_cm, -150, 500, 0, 0, *row[8:])
+        scene.objects[START + blind.stop + index, 0].insert(0, prediction)
+    scene.abstains = {(START + step, 0) for step in blind}
+    assert list_passages(tmp_path, scene) == [("west", "left", "car")]

@@ -46,6 +46,11 @@ MAX_GAP_FRAMES: Final = 30
 MAX_OUTAGE_FRAMES: Final = 300
 _MAX_STANDING_SPEED_CM_S: Final = 100
 _MAX_OVERLAP_FRAMES: Final = 10
+# After this many frames without results, fusion may publish a prediction that no sensor confirms.
+_MIN_BLIND_FRAMES: Final = 5
+_MAX_PREDICTION_FRAMES: Final = 20
+# A new track has its velocity after this many objects.
+_SETTLING_ROW_COUNT: Final = 3
 # The error that is allowed in the position at which a fragment continues another.
 _LINK_DISTANCE_M: Final = 2.5
 _PEDESTRIAN_LINK_DISTANCE_M: Final = 1.0
@@ -61,12 +66,28 @@ class Trajectories(NamedTuple):
     samples: Rows  # of SAMPLE
 
 
+@internal_kernel
+def _find_confirmed_stop(tracks: Tracks, start: int, stop: int) -> int:
+    """Return stop, or the row from which the track only fades after frames without results."""
+    scores = tracks.objects["score_permille"]
+    if scores[stop - 1] >= _MIN_SCORE_PERMILLE:
+        return stop
+    for row in range(stop - 1, start, -1):
+        if tracks.frames[row] - tracks.frames[row - 1] > _MIN_BLIND_FRAMES:
+            return row
+        is_old = tracks.frames[stop - 1] - tracks.frames[row] > _MAX_PREDICTION_FRAMES
+        if is_old or scores[row] > scores[row - 1]:
+            break
+    return stop
+
+
 @kernel
 def _find_fragments(tracks: Tracks) -> Rows:
     fragments, count = np.zeros(len(tracks.intersections), _FRAGMENT), 0
     for track in range(len(fragments)):
         first_row, last_row, confident_count, faint_count = -1, -1, 0, 0
-        for row in range(tracks.offsets[track], tracks.offsets[track + 1]):
+        start = tracks.offsets[track]
+        for row in range(start, _find_confirmed_stop(tracks, start, tracks.offsets[track + 1])):
             score_permille = tracks.objects[row]["score_permille"]
             if score_permille >= _MIN_SCORE_PERMILLE:
                 first_row, last_row = row if first_row < 0 else first_row, row
@@ -146,6 +167,11 @@ def _list_links(tracks: Tracks, fragments: Rows) -> list[tuple[float, int, int]]
                 if is_long and not (_is_standing(last) and _is_standing(first)):
                     continue
                 cost = _compute_link_cost(last, first, 0.0 if is_long else gap * FRAME_PERIOD_S)
+                if _MIN_BLIND_FRAMES < gap <= MAX_GAP_FRAMES:
+                    row = fragments[later]["first_row"] + _SETTLING_ROW_COUNT
+                    row = min(row, fragments[later]["last_row"])
+                    gap_s = (frames[row] - last_frames[earlier]) * FRAME_PERIOD_S
+                    cost = min(cost, _compute_link_cost(last, tracks.objects[row], gap_s))
                 key, frame = fragments[earlier]["intersection"], last_frames[earlier] + 1
                 if cost < 1 and (not is_long or _is_outage(tracks, key, frame, frame + gap - 1)):
                     links.append((cost + is_long, earlier, later))
