@@ -83,10 +83,10 @@ class ShardFollower:
 
     async def _refresh_shard(self) -> int | None:
         """Give writer the current topology and map. Return the shard's current frame, if known."""
+        revision = self._site.topology.revision  # It may change during the requests.
         site_frame = await self._reader.refresh_shard()
         content = await self._fetch_map(site_frame is not None)
-        shard, revision = self._reader.shard, self._site.topology.revision
-        await self._call_in_thread(self.writer.update_shard, shard, revision, content)
+        await self._call_in_thread(self.writer.update_shard, self._reader.shard, revision, content)
         return site_frame
 
     async def _supersede_future_units(self, site_frame: int) -> None:
