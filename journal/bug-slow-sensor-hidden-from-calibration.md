@@ -26,6 +26,9 @@ Layouts have 2 to 4 poles, of which one has two sensors. The other scenes have a
 
 The layouts without a fault include nights in which cameras detect nobody, which explained the one of their exclusions that I traced.
 
+On real processes, with one run per version, a camera with 2.5 or 5 images a second turned by 15° beside one with 10. The false objects of 96 s fell from 4,625 to 172, and from 673 to 92.
+Before, the first pole was readmitted after 23 s, and the second was found after 13 s; now both are excluded from 2 s on. Two crossings with a queue of trucks named no pole in either version.
+
 | Other option | Verdict |
 |---|---|
 | Shift the sampled frame until it has all sensors | Not built. Two poles can need different frames, and a sensor with 2 images a second fits none. |
