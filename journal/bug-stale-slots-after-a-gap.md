@@ -6,7 +6,7 @@
 
 **Fix.** A slot is outdated once none of its poles has uploaded for 2.5 s (`fusion/outdated_slots.py`). That also covers the objects of one silent pole, and those that a new owner takes from an old result. A slot that its poles miss is hidden instead, and keeps its ID as before.
 
-- With detections, it gets a new ID, and scores at most 0.25 until it has a token. Its poles are silent or `recovering` meanwhile, so their ground is unobserved. It keeps its evidence, so a weak standing road user returns with its first token.
+- With detections, it gets a new ID, and scores at most 0.2 until it has a token, which is below what the studies read. Its poles are silent or `recovering` meanwhile, so their ground is unobserved. It keeps its evidence, so a weak standing road user returns with its first token.
 - With feature tokens, the same holds for a standing slot of one pole, which could need 24 s to be confirmed again. Any other is removed.
 
 ## Options

@@ -70,7 +70,7 @@ def test_standing_object_of_a_silent_pole_is_withheld_until_its_next_token():
     old_ids = list_confident_ids(scene.advance_frames(60, [0]).objects)
     scene.step += 30
     fused = scene.fusion.fuse_frame(FIRST_FRAME + scene.step, *scene.measure_actors([]))
-    assert len(old_ids) == 1 and not list_confident_ids(fused.objects)
+    assert len(old_ids) == 1 and fused.objects.scores.max() < 0.25
     fused = scene.advance_frames(1, [0])
     assert len(list_confident_ids(fused.objects) - old_ids) == 1
 

@@ -19,7 +19,7 @@ from polefuse.jit import internal_kernel
 OUTDATED_FRAMES: Final = 25
 # The values of a slot's outdated_state.
 _CURRENT, _AWAITS_ID, _AWAITS_TOKEN = 0, 1, 2
-_MAX_WITHHELD_SCORE: Final = 0.25
+_MAX_WITHHELD_SCORE: Final = 0.2  # the studies take positions from a score of 0.25
 
 
 @internal_kernel
