@@ -25,6 +25,6 @@ The last rule would end the constant call of a fixed false detection or a parked
 
 A new process left a request open for `max_standing_s` while a bus stands on the approach. With the 5 s of the startup instead, the request beside a parked bus ends in time. But a returning primary then cancels the standby's request for a bus at the red light, and `test_returning_primary_continues_the_standby_s_request` fails.
 The request's key names no bus. **Fixed** by the history: if its first result has a bus, a new process reads six saved results from the last `max_standing_s`, beside its detector calls. The time for which the bus has stood within 1.5 m counts towards the limit.
-Without an answer, and after a stall of the process, it waits as before.
+Without an answer, and after a stall of the process, it waits as before. On real processes, a new adapter cancelled beside a parked bus 5 s after its start, and kept the request of a waiting bus until that had stood for 30 s.
 
 **Tests.** Expected failures: `coasts_into_a_zone` and `fixed_detection`. `beside_a_parked_bus` passes.

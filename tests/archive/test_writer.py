@@ -11,7 +11,7 @@ import duckdb
 import pytest
 from msgspec.structs import replace
 
-from polefuse.archive.layout import DAY_FRAMES, QUARTER_FRAMES, Unit, create_archive
+from polefuse.archive.layout import DAY_FRAMES, FORMAT_VERSION, QUARTER_FRAMES, Unit, create_archive
 from polefuse.archive.retention import list_units_after
 from polefuse.archive.store import Store, StoreError
 from polefuse.client.connection import HistoryGap
@@ -203,8 +203,8 @@ def test_archive_of_another_site_or_format_is_refused(tmp_path):
     create_archive(Store(str(tmp_path)), "Bolinas", 1)
     with pytest.raises(InputError, match="is the archive of another site, 'Bolinas'"):
         create_archive(Store(str(tmp_path)), "Bolinas", 2)
-    (tmp_path / "archive.json").write_text('{"format_version": 99}')
-    assert "has archive format 99" in Archive(str(tmp_path)).get_error("counts")
+    (tmp_path / "archive.json").write_text(f'{{"format_version": {FORMAT_VERSION + 1}}}')
+    assert f"format {FORMAT_VERSION + 1}," in Archive(str(tmp_path)).get_error("counts")
 
 
 def test_writer_waits_while_its_volume_is_not_mounted(tmp_path):
