@@ -10,3 +10,11 @@ from tests.support.sector.worker_move import list_late_frames
 @pytest.mark.parametrize("offset_frames", [0, 0.25, 0.5, 0.75])
 def test_node_fault_during_a_move_makes_nothing_late(offset_frames, failure_delay_ms, failed_node):
     assert list_late_frames(offset_frames, failed_node, failure_delay_ms, move_duration_ms=40) == []
+
+
+@pytest.mark.parametrize(("moved_node", "failed_node"), [(0, 1), (0, 2), (1, 0)])
+@pytest.mark.parametrize("failure_delay_ms", [0, 150, 250])
+def test_node_fault_after_a_move_of_the_owner_or_standby_makes_nothing_late(
+    failure_delay_ms, moved_node, failed_node
+):
+    assert list_late_frames(0.35, failed_node, failure_delay_ms, 40, moved_node) == []

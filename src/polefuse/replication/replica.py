@@ -391,6 +391,8 @@ class Replica(ReplicaQueries):
         self._membership.record_heartbeat(node, message)
         self._heartbeats.receive_heartbeat(node, message)
         self._timing.observe_heartbeat(node)
+        if previous and is_new:
+            self._takeovers.observe_restart(node)
         if previous and (is_new or previous.summary.fence_frame == MAX_FRAME):
             self._proposer.resend_requests(node, message.summary.fence_frame)
         self._ownership.update_slow_node()

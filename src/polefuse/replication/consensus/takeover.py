@@ -97,6 +97,7 @@ class TakeoverScheduler:
         self._owner_decision = 0, 0  # the latest frame that its owner decided, and when
         self._early_frame = NO_FRAME  # the newest that was decided before its capture
         self._newest_owner = _NO_OWNER  # that a live decision has named
+        self._restart = _NO_OWNER.node, NO_FRAME  # a peer, and the last frame whose plan it lacks
 
     def reset_deadline(self) -> None:
         """Compute deadline_ns again, because a clock, a peer or the known frames have changed."""
@@ -118,6 +119,12 @@ class TakeoverScheduler:
             state.progress = ballot, phase
             if ballot.number != OWNER_BALLOT_NUMBER:
                 state.hold_ns = self._timeline.now.monotonic_ns + self._timing.round_timeout_ns
+
+    def observe_restart(self, node: int) -> None:
+        """Note a new run of node, which takes no role from the plans that are already decided."""
+        self._restart = node, self._learner.newest_frame + PLAN_LEAD_FRAMES + 1
+        for state in self._frames.values():
+            state.due_offset_ns = 0
 
     def observe_reject(self, frame: int) -> None:
         """Retry frame once this replica's preempted round has ended, and the other one can have."""
@@ -269,9 +276,10 @@ class TakeoverScheduler:
                 return NEVER_NS
         skipped_nodes: tuple[int, ...] = ()
         if not self._is_retry(frame, state):
-            if self._is_standby(frame, state) and self._proposer.has_quorum(
-                frame, state.owner.node
-            ):
+            is_standby = self._is_standby(frame, state) or self._is_backup(frame, state)
+            if is_standby and self._has_owner_restarted(state):  # Its node may be the only voter.
+                skipped_nodes = (self._membership.node,)
+            elif is_standby and self._proposer.has_quorum(frame, state.owner.node):
                 skipped_nodes = self._membership.node, state.owner.node
             elif now_ns < (late_ns := min(due_ns + DEADLINE_NS, last_turn_ns)):
                 if not state.is_decision_requested:
@@ -303,6 +311,10 @@ class TakeoverScheduler:
         if state.owner == membership.identity:
             return DEADLINE_NS
         if not self._is_standby(frame, state):
+            if self._is_backup(frame, state):
+                return timing.compute_takeover_offset_ns(
+                    close_ns, owner_node, state.receivers, DEADLINE_NS
+                )
             return close_ns + max(timing.timeout_ns, FRAME_PERIOD_NS)
         if owner_node == membership.slow_node or self._is_owner_silent(frame, state):
             return max(close_ns - timing.farthest_round_trip_ns - max(timing.work_ns, 0), 0)
@@ -448,6 +460,18 @@ class TakeoverScheduler:
             if node != state.owner.node and membership.is_reachable(node):
                 return node == membership.node
         return False
+
+    def _is_backup(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether a restart has cost frame its owner or its standby."""
+        node, last_frame = self._restart
+        if not state.receivers or state.owner.node == self._membership.node:
+            return False
+        is_planned = node != state.owner.node and frame <= last_frame
+        return is_planned or self._has_owner_restarted(state)
+
+    def _has_owner_restarted(self, state: _OpenFrame) -> bool:
+        peer = self._membership.peers.get(state.owner.node)
+        return peer is not None and peer.summary.incarnation != state.owner.incarnation
 
     def _is_round_useful(self, frame: int, capture_ns: int) -> bool:
         is_standby = self._membership.node != self._membership.target.members[0]
