@@ -24,7 +24,7 @@ We first kept such a standby as a receiver instead. Accuracy at 60 ms and 0.05 M
 One frame took 251 ms, for the three trips of that owner's commit. The other took 257 ms, because the deaf owner's request for a later batch postponed the standby.
 
 On new seeds, 3 of 112 runs had two or three frames of up to 293 ms. All were cuts at 60 ms between all members, where 8 runs had a cut. Of 36 more such cuts, 2 had late frames. The cut-off member learns plans and decisions only by asking the third,
-so a takeover or a change of owner starts late. The third member could forward them unasked, which was not tried. `test_cut_link_among_three_distant_members_makes_nothing_late` is expected to fail.
+so a takeover or a change of owner starts late. The third member [now forwards them](bug-owner-fails-behind-a-cut-link.md). `test_cut_link_among_three_distant_members_makes_nothing_late` is expected to fail.
 
 **Cost.** While only that link is cut, a failure of the owner is a second fault, and its frames are late. No format changed.
 

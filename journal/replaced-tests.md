@@ -411,3 +411,9 @@ No second reader has seen the test changes after ee86ac6c. Those remove the test
 
 - `skipped_frames` is fixed. Its test is the first of `tests/fusion/test_outdated_slots.py`, with the same scene and assertion, two more kinds of gap, and a limit on false objects.
 - The scene of `radar_without_speeds` passes, and is in `tests/pole/test_speedless_radars.py`, where it also forbids an `alternative_class`. The expected failure now has the radar on another pole.
+
+## Takeovers after moves and cuts
+
+- `test_takeover_in_a_radio_spike_with_slow_writes_is_on_time` passes, and moved to `sector/test_slow_disk_takeover.py` with three more cases. Two other instants with its 40 ms remain an expected failure.
+- The one-way cuts of `test_cut_link_among_three_distant_members_makes_nothing_late` pass, and moved to `simulation/test_faulty_standby.py`. The expected failure now has two-way cuts on other seeds.
+- `test_takeover_by_a_distant_last_member_in_a_radio_spike_is_on_time` no longer failed on seed 9009. It has 9038, the only one of 60 that does.

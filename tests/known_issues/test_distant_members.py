@@ -4,17 +4,25 @@ from tests.support.known_issues import mark_known_issue
 from tests.support.sector.worker_move import list_late_frames
 from tests.support.simulation.faulty_standby import (
     build_document,
+    build_later_pause,
     build_small_budget_document,
     cut_links,
 )
 from tests.support.simulation.virtual_run import compute_report
 
 
-@mark_known_issue("decisions reach the cut-off member through the third", is_deterministic=False)
+@mark_known_issue("the two ends of the link compete for frames", is_deterministic=False)
 def test_cut_link_among_three_distant_members_makes_nothing_late(monkeypatch):
-    for seed in (6121, 6128):
-        cut_links(monkeypatch, seed, [(0, 1)])
+    for seed in (8001, 8012):
+        cut_links(monkeypatch, seed, [(0, 1), (1, 0)])
         assert compute_report(build_document(seed, 60)).deadline_miss_count == 0
+
+
+@mark_known_issue("the last member's takeover needs five one-way trips", is_deterministic=False)
+def test_owner_that_fails_behind_a_cut_link_among_three_distant_members_is_on_time(monkeypatch):
+    cut_links(monkeypatch, 7007, [(0, 1)])
+    document = build_document(7007, 60, events=[build_later_pause(7007)])
+    assert compute_report(document).deadline_miss_count == 0
 
 
 @mark_known_issue("the new worker votes only once it has connected to a peer and heard from it")

@@ -5,6 +5,7 @@ import pytest
 from tests.support.simulation.faulty_standby import (
     FAULT_DURATION_S,
     build_document,
+    build_later_pause,
     cut_links,
     draw_fault_time_s,
 )
@@ -49,4 +50,17 @@ def test_cut_link_between_owner_and_standby_makes_nothing_late(
 ):
     cut_links(monkeypatch, seed, links)
     report = compute_report(build_document(seed, round_trips_ms, spike_fraction))
+    assert (report.violations, report.deadline_miss_count) == ([], 0)
+
+
+@pytest.mark.parametrize("seed", [6121, 6128])
+def test_one_way_cut_among_distant_members_makes_nothing_late(monkeypatch, seed):
+    cut_links(monkeypatch, seed, [(0, 1)])
+    assert compute_report(build_document(seed, 60)).deadline_miss_count == 0
+
+
+@pytest.mark.parametrize("seed", [6121, 6122])
+def test_owner_that_loses_its_standby_and_then_fails_makes_nothing_late(monkeypatch, seed):
+    cut_links(monkeypatch, seed, [(0, 1)])
+    report = compute_report(build_document(seed, 30, events=[build_later_pause(seed)]))
     assert (report.violations, report.deadline_miss_count) == ([], 0)

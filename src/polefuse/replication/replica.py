@@ -418,6 +418,9 @@ class Replica(ReplicaQueries):
         if node == self.identity.node:
             return
         self._observe_request(message.span.start, message.span.stop, message.ballot, phase=2)
+        # Among queues, a peer's votes are only late, and forwarding would add to the load.
+        if not (self._timing.are_members_near or self._timing.queue_ns or self._load.is_busy):
+            self._takeovers.cut_links.observe_accept(message)
         self._commits.observe_accept(message)
         if self._proposer.rounds:
             self._takeovers.adopt_proposal(message)

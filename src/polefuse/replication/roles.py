@@ -164,6 +164,8 @@ class ReplicaRoles:
             self._epoch_log.observe_decision(span)
         self._learner.learn_span(span, is_logged=self._acceptor.has_accepted(span))
         self._takeovers.observe_decision(span)
+        if is_newest and (nodes := self._takeovers.cut_links.list_cut_nodes(span.start)):
+            self._learner.send_spans(nodes, [span])
         self._stream_decisions()
         # In a backlog, the missed decisions are only waiting in queues.
         if is_newest and self._stream.next_frame < span.start and not self._load.is_backlogged:

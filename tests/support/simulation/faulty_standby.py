@@ -49,3 +49,9 @@ def build_small_budget_document(seed, **radio):
         "radio": radio,
         "cluster": {"workers_per_node": 1, "zones": 3, "zone_round_trip_ms": 60},
     }
+
+
+def build_later_pause(seed):
+    """Return the event that pauses node 0 between 0.3 and 1 s after the start of cut_links."""
+    at_s = draw_fault_time_s(seed) + 0.3 + 0.7 * Random(-seed).random()
+    return {"kind": "pause_node", "node": 0, "duration_s": 1.2, "at_s": at_s}

@@ -21,7 +21,8 @@ receiver of its uploads other than the owner. The standby takes that frame over 
 2. When that promise arrives, the standby adds its own, fuses the frame and proposes it. It proposes
    the owner's value instead if that was accepted, or arrives before the fusion starts.
 
-A standby that cannot receive, or whose third member is down, never reaches the second step.
+A standby that cannot receive, or whose third member is down, never reaches the second step. If its
+writes take over 20 ms and no proposal has arrived, it does both steps at once, to save one write.
 
 A plan states when its frame will close, and an owner that waits longer tells its peers. Each
 replica measures the time from those closes to their decisions. A frame is overdue once it takes
@@ -35,6 +36,8 @@ Member | Starts a round
 - The standby, if the owner has missed one of the previous two frames and is silent: The duration of
   a usual frame before the close. Between 44% utilization and saturation, a frame counts as missed
   from the second step, without waiting for its decision.
+- The third member, if the owner or the standby has restarted since the plan, or if a distant
+  standby has missed the owner's last five proposals: At that last moment.
 - A proposer that was preempted: As soon as no other round is making progress.
 - Any other member: It first asks its peers for the decision, and starts a round 250 ms later.
 
@@ -105,6 +108,7 @@ If the third member promises before the owner's value arrives, and the standby t
 owner needs both phases, and the frame is late. So a takeover leaves the owner the time for its
 slowest relay, and a standby starts none while its own disk is stalled, or while only its link to
 the owner is cut. An owner that is preempted by a standby that it cannot hear lets that one finish.
+The third member sees such a cut by the missing votes, and forwards its decisions to that peer.
 
 Witnesses
 ---------

@@ -6,7 +6,8 @@ other members wait until the frame is late. The standby takes over in two steps:
 1. It asks only the third member for a promise. The owner can still commit with the standby's vote.
 2. Once that promise has arrived, it adds its own, and fuses the frame.
 
-The owner thus keeps the frame until a standby has shown that it can do better.
+The owner thus keeps the frame until a standby has shown that it can do better. Only a standby with
+a slow disk does both steps at once.
 """
 
 from typing import Final
@@ -17,6 +18,7 @@ from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, LATEST_CLOSE_NS, PL
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.clock.timing import FrameTiming
 from polefuse.replication.consensus.backlog import BacklogFiller
+from polefuse.replication.consensus.cut_links import CutLinks
 from polefuse.replication.consensus.decision_stream import DecisionStream
 from polefuse.replication.consensus.learner import Learner
 from polefuse.replication.consensus.proposer import Proposer
@@ -82,6 +84,7 @@ class TakeoverScheduler:
     ) -> None:
         self.deadline_ns = 0
         self.backlog = BacklogFiller(timeline, membership, learner, proposer, load)
+        self.cut_links = CutLinks(membership.node)
         self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
@@ -153,6 +156,7 @@ class TakeoverScheduler:
     def observe_vote(self, node: int, vote: Accepted) -> None:
         """Measure the work of a frame by this replica's vote, or as its owner by the first one."""
         state, own_node = self._frames.get(vote.start), self._membership.node
+        self.cut_links.observe_vote(node, vote)
         if not (state and state.receivers) or vote.ballot.number != OWNER_BALLOT_NUMBER:
             return
         if not state.has_vote and (node == own_node) != (vote.ballot.node == own_node):
@@ -281,6 +285,9 @@ class TakeoverScheduler:
                 skipped_nodes = (self._membership.node,)
             elif is_standby and self._proposer.has_quorum(frame, state.owner.node):
                 skipped_nodes = self._membership.node, state.owner.node
+                if self._needs_single_step(state):
+                    skipped_nodes = (state.owner.node,)
+                    self._outbox.effects.proposal_requests.append(ProposalRequest(frame, True))
             elif now_ns < (late_ns := min(due_ns + DEADLINE_NS, last_turn_ns)):
                 if not state.is_decision_requested:
                     state.is_decision_requested = True
@@ -288,7 +295,7 @@ class TakeoverScheduler:
                     self._outbox.send_message(peers, DecisionRequest([frame]))
                 return late_ns
         prepare = self._proposer.start_prepare(frame, frame + 1, epoch, skipped_nodes)
-        state.prepare = prepare if skipped_nodes else None
+        state.prepare = prepare if self._membership.node in skipped_nodes else None
         state.hold_ns = now_ns + (self._timing.round_timeout_ns << state.attempt_count)
         state.attempt_count += 1
         self._breaker.record_round(frame)
@@ -348,6 +355,13 @@ class TakeoverScheduler:
         """Return whether a distant owner needs the third member, since this replica cannot vote."""
         is_foreign = state.receivers and state.owner.node != self._membership.node
         return bool(is_foreign) and not self._timing.are_members_near and self._writer.is_overdue
+
+    def _needs_single_step(self, state: _OpenFrame) -> bool:
+        """Return whether no proposal has arrived, and slow disks leave no time for two steps."""
+        load, timing = self._load, self._timing
+        has_queues = load.has_failover_queues or timing.queue_ns or not load.has_idle_core
+        is_slow = self._writer.is_slow and timing.are_members_near and not has_queues
+        return is_slow and state.progress[0] == NO_BALLOT
 
     def _is_cut_from_standby(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether this distant owner has not heard the standby since its relay was due."""
@@ -462,12 +476,15 @@ class TakeoverScheduler:
         return False
 
     def _is_backup(self, frame: int, state: _OpenFrame) -> bool:
-        """Return whether a restart has cost frame its owner or its standby."""
+        """Return whether a restart or a cut link has cost frame its owner or its standby."""
         node, last_frame = self._restart
         if not state.receivers or state.owner.node == self._membership.node:
             return False
         is_planned = node != state.owner.node and frame <= last_frame
-        return is_planned or self._has_owner_restarted(state)
+        # By then, _is_cut_from_owner holds at the standby.
+        unanswered_count = self.cut_links.count_unanswered_frames(state.owner.node, frame)
+        is_cut = unanswered_count >= _OWNER_SILENCE_FRAMES
+        return is_planned or is_cut or self._has_owner_restarted(state)
 
     def _has_owner_restarted(self, state: _OpenFrame) -> bool:
         peer = self._membership.peers.get(state.owner.node)

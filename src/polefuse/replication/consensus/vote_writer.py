@@ -1,10 +1,11 @@
 """Holds each vote's reply until the vote is durable."""
 
 from collections import deque
+from typing import Final
 
 import msgspec
 
-from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.replication.clock.timeline import Timeline
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
@@ -17,6 +18,10 @@ from polefuse.replication.limits import (
 from polefuse.replication.messages import Message
 from polefuse.replication.outbox import Outbox
 from polefuse.storage.requests import LogRecord, LossRecord, ManifestRecord, WriteVotes
+
+# Three such writes in turn do not fit between a late close and the deadline.
+_SLOW_WRITE_NS: Final = 20 * MILLISECOND_NS
+_MIN_SLOW_WRITE_COUNT: Final = 16  # Fewer can be due to a queue.
 
 
 class _PendingWrite(msgspec.Struct, gc=False):
@@ -40,6 +45,7 @@ class VoteWriter:
         self._pending: deque[_PendingWrite] = deque()
         self._deferred_manifest: ManifestRecord | None = None
         self._has_voted = False  # since the latest call of flush_manifest
+        self._slow_write_count = 0  # in a row, of the writes with replies
 
     @property
     def can_vote(self) -> bool:
@@ -49,6 +55,11 @@ class VoteWriter:
     def is_stalled(self) -> bool:
         now_ns = self._timeline.now.monotonic_ns
         return bool(self._pending) and now_ns - self._pending[0].submitted_ns > DISK_STALL_NS
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether each of the latest votes has waited long for its write."""
+        return self._slow_write_count >= _MIN_SLOW_WRITE_COUNT
 
     @property
     def is_overdue(self) -> bool:
@@ -111,6 +122,9 @@ class VoteWriter:
             fail_invariant("a vote write completed out of order, so a reply could precede its sync")
         now_ns = self._timeline.now.monotonic_ns
         self.error = error
+        if pending.replies:
+            is_slow = now_ns - pending.submitted_ns > _SLOW_WRITE_NS
+            self._slow_write_count = self._slow_write_count + 1 if is_slow else 0
         if request.is_checkpoint:
             self.checkpoint_ns = now_ns + CHECKPOINT_INTERVAL_NS - self._stagger_ns
             self._stagger_ns = 0
