@@ -385,6 +385,7 @@ The frozen cameras' is `test_encoded_frozen_picture_is_found_within_10_s`.
 ## Lone poles and other traffic
 
 - `half_of_a_lone_pole` and `other_traffic` are expected failures again, with their old assertions. The other tests of their two withdrawn rules were removed with those rules.
+- The expected failure `lone_pole_with_one_sensor_slightly_turned` had gone with them although its bug is open, and is back with the same body. `fork_that_resembles_a_turned_road` keeps its assertion, and now alternates its roads every 30 s.
 - The large case of `neighbours_survey`, which is still expected to fail, has six more seeds.
 Its second pass found that our cases of a person before a minibus had come to need the pedestrian only 2.5 s after the stop. They now need it throughout the arrival, and at 0.3 m of noise.
 

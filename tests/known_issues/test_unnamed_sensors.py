@@ -33,6 +33,16 @@ def test_pole_with_one_sensor_slow_and_late_is_found():
     assert counts["false"] < 0.01 * counts["road_user"]
 
 
+@mark_known_issue("a turn that is no knock needs a partner to be found")
+def test_lone_pole_with_one_sensor_slightly_turned_is_flagged():
+    for seed in (200, 201, 203):
+        site = TwoSensorSite(seed, CAMERA_AND_RADAR, 1, noise_m=0.3)
+        site.run_until(site.convert_time(40))
+        site.turns_deg["camera"] = 5
+        site.run_until(site.convert_time(80))
+        assert site.get_fusion().pole_health.is_doubtful[0]
+
+
 @mark_known_issue("no knock is found, and a fork in the road gives the same new paths")
 def test_turned_half_of_a_lone_pole_is_flagged_or_corrected():
     site = TwoSensorSite(1, HALVES, 1)
