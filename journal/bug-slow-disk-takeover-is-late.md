@@ -21,3 +21,8 @@ Late frames at three instants, with uploads that take 110 ms:
 With three slow writes and no limit on queues, a half-loaded group took its queues for slow disks, and had 94 late frames instead of 59.
 
 **Test.** `test_takeover_in_a_radio_spike_with_slow_writes_is_on_time`. With writes of 40 ms, other instants remain an expected failure.
+
+## The distant last member (open)
+
+With the last member as the standby at 60 ms, 1 of 60 runs with radio spikes had a late frame, of 251 ms. We tried the single step for that member too, to save a write.
+Then 54 of the 60 runs had late frames, of up to 632 ms. A distant standby starts before the owner's proposal is due, so its own promise preempts a healthy owner.
