@@ -15,6 +15,9 @@ In virtual time, with 20 seeds per row, budgets of 0.1 and 1.6 Mbit/s, and both 
 | A tenth of the uplink is lost | 1, for 3 s | 0 |
 | Both | 5, for 25 s | 0 |
 
-**Cost.** The pole is `truncated` for longer: 15 s instead of 10 in the tester's run. Fragments are still not acknowledged, so if both are lost while grants arrive, the old field holds until the next one.
+**Outages.** Cutting the pole's uplink for 5 to 20 s around the change still left the lost ground observed for 40 s in 20 runs, since grants keep arriving. The flag now also awaits a hello's reply, and two unanswered hellos in a row void the fragments so far.
+That leaves 7 s, all within 1.5 s of the cut: a node holds `truncated` for 1 s, and calls a pole silent only after 1.5 s. Requiring a reply between the two fragments gave the same 7 s, but made every flag 4 s longer.
+
+**Cost.** The pole is `truncated` for longer: 15 s instead of 10 in the tester's run. Fragments are still not acknowledged, so if both are lost and at most one hello is, the old field holds until the next one.
 
 **Tests.** `test_ground_that_a_sensor_gives_up` in `tests/pole/test_declaration.py`.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from polefuse.constants import SECOND_NS
 from polefuse.wire.field_of_view import parse_fragment
 from tests.support.pole.coverage import (
     EAST_HALF_M,
@@ -17,12 +18,12 @@ SQUARE_M = (-60 - 60j, 60 - 60j, 60 + 60j, -60 + 60j)
 EASTERN_POLYGON_M = (-60j, 20 - 61j, 40 - 61j, 60 - 60j, 60 + 60j, 40 + 61j, 20 + 61j, 60j)
 
 
-def change_field(previous_m, field_m, inject_fault=lambda cluster: None):
+def change_field(previous_m, field_m, inject_fault=lambda cluster: None, frame_count=150):
     cluster = DetectorCluster(4 * [[Detector(list_nothing, field_of_view_m=previous_m)]])
     cluster.run_frames(100)
     inject_fault(cluster)
     cluster.detectors = 4 * [[Detector(list_nothing, field_of_view_m=field_m)]]
-    return run_results(cluster, 150)[3:]
+    return run_results(cluster, frame_count)[3:]
 
 
 def test_ground_that_a_sensor_gives_up_is_unobserved_at_once():
@@ -51,6 +52,19 @@ def test_ground_that_a_sensor_gives_up_is_unobserved_if_a_node_gets_no_fragments
 
     results = change_field(SQUARE_M, EASTERN_POLYGON_M, drop_fragments)
     assert all(WEST_LANE in list_unobserved_zones(item) for item in results)
+
+
+@pytest.mark.parametrize("outage_s", [15, 17])
+def test_ground_that_a_sensor_gives_up_during_an_uplink_outage_stays_unobserved(outage_s):
+    def cut_uplink(cluster):
+        end_ns = cluster.now_ns + outage_s * SECOND_NS
+        cluster.filter_uplink = lambda item: (
+            None if item.pole == 0 and cluster.now_ns < end_ns else RADIO_DELAY_NS
+        )
+        cluster.run_frames(20)
+
+    results = change_field(SQUARE_M, EAST_HALF_M, cut_uplink, frame_count=250)
+    assert results and all(WEST_LANE in list_unobserved_zones(item) for item in results)
 
 
 def test_larger_field_leaves_results_complete():

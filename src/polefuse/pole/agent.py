@@ -294,8 +294,9 @@ class PoleAgent:
         elif self._revisions.is_in_doubt:
             self._hellos.request_hello()
         self._select_bundle()
-        if sent is None:
+        if frame is None or sent is None:
             return None  # a copy or an announcement, whose time may be of any age
+        self._declarations.record_reply(frame)
         self._is_acknowledged = self.clock.is_verified
         previous_time_ns = self.clock.read_time_ns(now)
         self.clock.add_round_trip(sent.monotonic_ns, reply.arrival_ns, reply.departure_ns, now[0])
@@ -332,6 +333,7 @@ class PoleAgent:
         if node is None:
             return []
         self._hellos.record_hello(frame, SentHello(node, time_ns - self.clock.offset_ns))
+        self._declarations.record_hello()
         self._is_acknowledged = False
         fingerprint = bytes.fromhex(self.bundle_hash)[:BUNDLE_FINGERPRINT_BYTES]
         hello = Hello(

@@ -32,6 +32,7 @@ _MAX_LOST_SHARE, _SAMPLES_PER_AXIS = 0.02, 32
 # and the replicas have had _SHARING_FRAMES for their exchange, which runs every 3 s.
 _WITHDRAWAL_FRAGMENT_COUNT, _SHARING_FRAMES = 2, 7 * FRAMES_PER_SECOND // 2
 _MAX_WITHDRAWAL_COUNT: Final = 8
+_OUTAGE_HELLO_COUNT: Final = 2  # unanswered in a row; a single one may have gone to a dead node
 assert len(FieldOfView._fields) * MAX_SENSORS_PER_POLE <= MAX_POLYGON_COUNT
 
 _Coordinate = Annotated[float, msgspec.Meta(ge=-MAX_COORDINATE_M, le=MAX_COORDINATE_M)]
@@ -76,13 +77,6 @@ def _has_lost_ground(previous: tuple[FieldOfView, ...], current: tuple[FieldOfVi
     return False
 
 
-def _is_withdrawn(fragment_frames: list[int], frame: int) -> bool:
-    return (
-        len(fragment_frames) == _WITHDRAWAL_FRAGMENT_COUNT
-        and abs(frame - fragment_frames[-1]) >= _SHARING_FRAMES
-    )
-
-
 class DeclarationSender:
     """Sends each fragment to each replica in turn, without end.
 
@@ -97,6 +91,18 @@ class DeclarationSender:
         self._sent_count = self._hello_count = 0  # of this revision; since the newest fragment
         # By the fields that a replica may hold: the frames of later fragments to live replicas.
         self._withdrawal_frames: dict[tuple[FieldOfView, ...], list[int]] = {}
+        self._answered_frame = self._unanswered_count = 0  # of hellos
+
+    def record_hello(self) -> None:
+        """Record that a hello was sent."""
+        self._unanswered_count += 1
+
+    def record_reply(self, hello_frame: int) -> None:
+        """Record the reply to the hello of hello_frame. An outage before it voids the fragments."""
+        if self._unanswered_count > _OUTAGE_HELLO_COUNT:
+            for frames in self._withdrawal_frames.values():
+                frames.clear()
+        self._answered_frame, self._unanswered_count = hello_frame, 0
 
     def set_fields(self, fields: Sequence[FieldOfView | None], removal_count: int) -> None:
         """Declare fields, one per sensor. removal_count counts the sensors removed so far.
@@ -118,7 +124,7 @@ class DeclarationSender:
         declared = tuple(item for item in fields if item is not None)
         return any(
             item != declared
-            and not _is_withdrawn(frames, frame)
+            and not self._is_withdrawn(frames, frame)
             and _has_lost_ground(item, declared)
             for item, frames in self._withdrawal_frames.items()
         )
@@ -139,7 +145,7 @@ class DeclarationSender:
         others = [
             (item, frames)
             for item, frames in self._withdrawal_frames.items()
-            if item != fields and not _is_withdrawn(frames, frame)
+            if item != fields and not self._is_withdrawn(frames, frame)
         ][: _MAX_WITHDRAWAL_COUNT - 1]
         self._withdrawal_frames = {**dict(others), fields: []}
         pending = [frames for _, frames in others if len(frames) < _WITHDRAWAL_FRAGMENT_COUNT]
@@ -150,3 +156,11 @@ class DeclarationSender:
         for frames in pending:
             frames.append(frame)
         return node, self._fragments[position]
+
+    def _is_withdrawn(self, fragment_frames: list[int], frame: int) -> bool:
+        """A reply after the last of fragment_frames rules out that an outage still lasts."""
+        if len(fragment_frames) < _WITHDRAWAL_FRAGMENT_COUNT:
+            return False
+        last_frame = fragment_frames[-1]
+        is_answered = not self._answered_frame <= last_frame <= frame  # The clock may step back.
+        return is_answered and abs(frame - last_frame) >= _SHARING_FRAMES
