@@ -404,3 +404,25 @@ def test_turn_during_a_short_blindness_is_one_turn(tmp_path, blind_frame_count):
         scene.objects[START + blind.stop + index, 0].insert(0, prediction)
     scene.abstains = {(START + step, 0) for step in blind}
     assert list_passages(tmp_path, scene) == [("west", "left", "car")]
+
+
+@pytest.mark.parametrize("start_s", [10, 44, 47, 50, 53])
+@pytest.mark.parametrize("gap_frame_count", [35, 55])
+def test_road_users_who_move_through_a_gap_are_counted_once(tmp_path, start_s, gap_frame_count):
+    scene, frame, breaks = Scene(), MIDNIGHT + 10 * start_s, [range(55, 55 + gap_frame_count)]
+    scene.add_user(frame, [(0, -22, -2), (20, 38, -2)], breaks=breaks)
+    scene.add_user(frame, NORTH_CROSSING, "pedestrian", breaks=breaks)
+    assert sorted(list_passages(tmp_path, scene, 2)) == [
+        ("north", "crosswalk", "pedestrian"),
+        ("west", "through", "car"),
+    ]
+
+
+def test_vehicle_that_leaves_is_not_joined_with_one_that_enters_there(tmp_path):
+    scene = Scene()
+    scene.add_user(START, THROUGH, "bus")
+    scene.add_user(START + 125, THROUGH, turn_deg=180)
+    assert list_passages(tmp_path, scene) == [
+        ("west", "through", "bus"),
+        ("east", "through", "car"),
+    ]

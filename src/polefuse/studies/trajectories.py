@@ -42,6 +42,8 @@ _MIN_CONFIDENT_COUNT: Final = 3
 # A pedestrian may instead have this many objects with _MIN_SCORE_PERMILLE.
 _MIN_FAINT_COUNT: Final = 10
 MAX_GAP_FRAMES: Final = 30
+# Fusion renews its IDs after a gap, so one that keeps its direction is continued for longer.
+_MAX_ONWARD_GAP_FRAMES: Final = 60
 # A standing road user is also continued across a period without any object, such as an outage.
 MAX_OUTAGE_FRAMES: Final = 300
 _MAX_STANDING_SPEED_CM_S: Final = 100
@@ -55,6 +57,7 @@ _SETTLING_ROW_COUNT: Final = 3
 _LINK_DISTANCE_M: Final = 2.5
 _PEDESTRIAN_LINK_DISTANCE_M: Final = 1.0
 _LINK_DRIFT_M_S: Final = 1.0
+_MIN_ONWARD_SPEED_M_S, _ONWARD_LIMIT_SHARE = 0.5, 0.6
 _LINK_SPEED_DIFFERENCE_M_S: Final = 4.0
 _LINK_ACCELERATION_M_S2: Final = 4.0
 
@@ -127,6 +130,16 @@ def _is_standing(item: Any) -> bool:
     return abs(complex(item["vx_cm_s"], item["vy_cm_s"])) < _MAX_STANDING_SPEED_CM_S
 
 
+@internal_kernel
+def _compute_onward_cost(last: Any, first: Any, gap_s: float) -> float:
+    """Like _compute_link_cost, but stricter, and infinite unless both move in one direction."""
+    before = complex(last["vx_cm_s"], last["vy_cm_s"]) / 100
+    after = complex(first["vx_cm_s"], first["vy_cm_s"]) / 100
+    if (before * after.conjugate()).real < _MIN_ONWARD_SPEED_M_S**2:
+        return math.inf
+    return _compute_link_cost(last, first, gap_s) / _ONWARD_LIMIT_SHARE
+
+
 @kernel
 def _is_outage(tracks: Tracks, intersection: int, start: int, stop: int) -> bool:
     """Return whether under MAX_GAP_FRAMES frames from start to stop have any object."""
@@ -164,12 +177,17 @@ def _list_links(tracks: Tracks, fragments: Rows) -> list[tuple[float, int, int]]
                 last = tracks.objects[fragments[earlier]["last_row"]]
                 first = tracks.objects[fragments[later]["first_row"]]
                 is_long = gap > MAX_GAP_FRAMES
+                row = fragments[later]["first_row"] + _SETTLING_ROW_COUNT
+                row = min(row, fragments[later]["last_row"])
+                if is_long and gap <= _MAX_ONWARD_GAP_FRAMES:
+                    gap_s = (frames[row] - last_frames[earlier]) * FRAME_PERIOD_S
+                    cost = _compute_onward_cost(last, tracks.objects[row], gap_s)
+                    if cost < 1:
+                        links.append((cost + 1, earlier, later))
                 if is_long and not (_is_standing(last) and _is_standing(first)):
                     continue
                 cost = _compute_link_cost(last, first, 0.0 if is_long else gap * FRAME_PERIOD_S)
                 if _MIN_BLIND_FRAMES < gap <= MAX_GAP_FRAMES:
-                    row = fragments[later]["first_row"] + _SETTLING_ROW_COUNT
-                    row = min(row, fragments[later]["last_row"])
                     gap_s = (frames[row] - last_frames[earlier]) * FRAME_PERIOD_S
                     cost = min(cost, _compute_link_cost(last, tracks.objects[row], gap_s))
                 key, frame = fragments[earlier]["intersection"], last_frames[earlier] + 1
