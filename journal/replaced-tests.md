@@ -403,7 +403,7 @@ No second reader has seen the test changes after ee86ac6c. Those remove the test
 
 - `two_shards_list` moved to `archive/test_close_shards.py`, with more assertions. `beside_a_parked_bus` passes with its old assertion; its new adapter now reads the saved results, as a real one does.
 - `fault_beside_buildings` moved to `archive/test_observed_ground.py`, with nearer buildings on all four corners and a new archiver for each minute. The expected failure of that name now has learned coverage.
-- `test_archive_of_another_site_or_format_is_refused` uses format 99, since 4 now exists.
+- `test_archive_of_another_site_or_format_is_refused` uses the next format instead of 4, which now exists.
 
 `test_driver_of_a_bus_is_no_pedestrian` is unchanged and still expected to fail. Its name now says that the bus has not moved.
 - `test_link_outside_the_token_is_reported_and_a_refused_token_gets_the_form` failed once under load, because its mock refused a panel that was still loading, which reloaded the page before the click. The mock now spares those requests. Its assertions are unchanged.
