@@ -4,7 +4,7 @@
 
 **Cause.** No ID was assigned twice. A slot outlasted up to 6 s in which no pole could report it: frames that were shed or lost in an outage, or a radio outage. Its prediction was then metres off, so it was published where nobody was, or took another road user's tokens.
 
-**Fix.** A slot is outdated once none of its poles has uploaded for 2.5 s (`fusion/outdated_slots.py`). That also covers the objects of one silent pole, and those that a new owner takes from an old result. A slot that its poles miss is hidden instead, and keeps its ID as before.
+**Fix.** A slot is outdated once none of its poles, and none of its intersection's, has uploaded for 2.5 s (`fusion/outdated_slots.py`). That also covers the objects that a new owner takes from an old result. A slot that its poles miss is hidden instead, and keeps its ID as before.
 
 - With detections, it gets a new ID, and scores at most 0.2 until it has a token, which is below what the studies read. Its poles are silent or `recovering` meanwhile, so their ground is unobserved. It keeps its evidence, so a weak standing road user returns with its first token.
 - With feature tokens, the same holds for a standing slot of one pole, which could need 24 s to be confirmed again. Any other is removed.
@@ -24,6 +24,7 @@ Replays of five field worlds with six intersections and all tokens, and of 15 ra
 
 I expected that a standing slot with a narrow gate could keep its ID. But a queue that advances by one car puts another car into that gate, so 3% still moved. No variant that continues IDs reached zero.
 My first version also set `is_incomplete` while a slot was withheld. That made the whole intersection unobserved for one silent pole, and failed six tests of coverage.
+My second applied to the objects of a single silent pole too. A tester model found that this withheld waiting road users on observed ground, for up to 2 s: on a small budget, a pole is named `silent` only after up to 5.5 s. With the rule limited to whole intersections, its script misses none of 31,680 positions.
 
 | Gap, in the field world | 2 s | 2.5 s | 3.5 s |
 |---|---|---|---|
@@ -36,6 +37,6 @@ My first version also set `is_incomplete` while a slot was withheld. That made t
 The 87 to 99% of the IDs that continued rightly now end. The studies join tracks by position across such a gap, and the priority adapter forgets a bus after 1 s anyway.
 A 2 Hz pole may have been quiet for 0.4 s before the gap, so its objects can get new IDs from 2.1 s.
 
-**Still so.** After 2 s, under 1% of the IDs move in the field world. With feature tokens, 5 to 8 objects per 100 of the first result are false, as at a start.
+**Still so.** The slots of one silent pole coast for up to 6 s, and can then take another road user's tokens. After 2 s, under 1% of the IDs move in the field world. With feature tokens, 5 to 8 objects per 100 of the first result are false, as at a start.
 
-**Tests.** `tests/fusion/test_outdated_slots.py`. Five of its six cases fail without the fix.
+**Tests.** `tests/fusion/test_outdated_slots.py`. Five of its cases fail without the fix.

@@ -75,6 +75,16 @@ def test_standing_object_of_a_silent_pole_is_withheld_until_its_next_token():
     assert len(list_confident_ids(fused.objects) - old_ids) == 1
 
 
+def test_object_of_a_silent_pole_keeps_its_id_while_another_pole_uploads():
+    scene = Scene([Actor(12 + 9j)])
+    old_ids = list_confident_ids(scene.advance_frames(60, [0]).objects)
+    coverage = scene.create_coverage(0)
+    coverage.new_candidates[1] = 1e-3
+    scene.advance_frames(27, [], coverage)
+    assert len(old_ids) == 1
+    assert list_confident_ids(scene.advance_frames(1, [0]).objects) == old_ids
+
+
 def test_detected_vehicle_that_took_the_position_of_another_in_a_radio_gap_has_a_new_id():
     position_m, step_count = -20 - 2j, round(7 / STEP_S)
     users = [

@@ -98,8 +98,8 @@ Limits
   radius gets a new ID at the next intersection.
 - With detections, a road user that is hidden from all sensors for over 1 s scores below 0.5 until
   it is seen again.
-- An object that no pole has sent for 6 s is dropped, and sooner if poles keep missing it. If none
-  of its poles has uploaded for 2.5 s, it returns with a new ID (`outdated_slots`).
+- An object that no pole has sent for 6 s is dropped, and sooner if poles keep missing it. After
+  2.5 s without an upload from its intersection, it returns with a new ID (`outdated_slots`).
 - Microphone tokens are listed in results but do not change any slot.
 - The networks were fitted on simulated sensors only. Check the scores against your own site's data.
 - A permanent false source with a high score looks like a waiting road user, and is published.

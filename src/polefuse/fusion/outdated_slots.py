@@ -1,4 +1,4 @@
-"""Handles the slots that no pole could report for seconds, in an overload or an outage.
+"""Handles the slots of an intersection without results for seconds, in an overload or an outage.
 
 Their predictions are metres off, and a queue may have advanced by one vehicle, so the next token
 may be another road user's. Such a slot is removed, or it gets a new ID and is withheld until it
@@ -24,13 +24,13 @@ _MAX_WITHHELD_SCORE: Final = 0.2  # the studies take positions from a score of 0
 
 @internal_kernel
 def _has_reporting_pole(workspace: Workspace, slot: Record) -> bool:
-    """Return whether a pole of the slot has uploaded within OUTDATED_FRAMES."""
+    """Return whether a pole of the slot or its intersection has uploaded in OUTDATED_FRAMES."""
     poles, is_reporting = workspace.poles, False
     for row in slot.link_pole_rows[: slot.link_count]:
         is_reporting |= poles[row].silent_frame_count < OUTDATED_FRAMES
-    if slot.link_count == 0:  # a seeded slot
-        for row in workspace.own_pole_rows[slot.intersection_row]:
-            is_reporting |= row != NO_POLE and poles[row].silent_frame_count < OUTDATED_FRAMES
+    # While one of these uploads, results continue and may call the slot's ground observed.
+    for row in workspace.own_pole_rows[slot.intersection_row]:
+        is_reporting |= row != NO_POLE and poles[row].silent_frame_count < OUTDATED_FRAMES
     return is_reporting
 
 

@@ -13,9 +13,8 @@ from polefuse.constants import CAR, SECOND_NS
 
 _MIN_SCORE: Final = 0.5  # of the camera's detection
 _MAX_LAG_S: Final = 0.6  # between the two images, which exceeds the period at 2 Hz
-# By class, two detections of one road user are at most this far apart, plus its travel in that lag.
-_MAX_DISTANCES_M: Final = np.array([2.0, 2.0, 2.0, 1.2, 1.2])
-_MAX_SPEEDS_M_S: Final = np.array([15.0, 15.0, 15.0, 5.0, 1.5])
+# By class, the centre of a car cannot be this near. A margin for travel would reach the next lane.
+_MAX_DISTANCES_M: Final = np.array([2.0, 2.0, 2.0, 1.0, 1.0])
 
 
 class RadarLabels:
@@ -40,7 +39,7 @@ class RadarLabels:
             distances_m = np.abs(detections["position_m"][:, None] - users["position_m"])
             nearest = distances_m.argmin(axis=1)
             classes = users["class_index"][nearest]
-            limits_m = _MAX_DISTANCES_M[classes] + _MAX_SPEEDS_M_S[classes] * lag_s
+            limits_m = _MAX_DISTANCES_M[classes]
             is_pair = distances_m.argmin(axis=0)[nearest] == np.arange(len(detections))
             is_pair &= is_eligible & (classes != CAR) & (distances_m.min(axis=1) < limits_m)
             detections["class_index"][is_pair] = classes[is_pair]
