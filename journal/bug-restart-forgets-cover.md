@@ -7,6 +7,8 @@
 **Fix.** The first image is compared with the snapshot's colours. How much of the snapshot's grain should remain is taken from the plain ground whose colour is unchanged, so a start at night withdraws nothing.
 Saving the monitor's state was the alternative. That needs a file per camera, and leaves the same question for a state that is hours old. [The measurements](hidden-ground.md#starts-and-sway).
 
-**Cost.** Ground that has changed both its colour and its grain since the snapshot, as by repaving, is unobserved after each start, until road users are detected there or there is a new snapshot.
+**A regression.** A second tester model restarted an agent on a road of which half was wet, and its observed share fell from 0.62 to 0.29. At a start, an area is now no cover if it still shows three cells of the snapshot's markings. The share stays 0.62, and the benchmark finds 78 of 240 covers at a start instead of 79.
 
-**Test.** `test_textured_cover_that_precedes_the_start` in `tests/camera/test_covers.py`.
+**Cost.** Ground without markings that has changed both its colour and its grain since the snapshot, as by rain or repaving, is unobserved after a start. That lasts until it looks like the snapshot again, or traffic has been detected on most of it.
+
+**Tests.** `test_textured_cover_that_precedes_the_start` and `test_wet_road_with_markings` in `tests/camera/test_covers.py`.

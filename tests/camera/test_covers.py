@@ -74,6 +74,15 @@ def test_textured_cover_that_precedes_the_start_is_withdrawn_until_it_leaves(tmp
     assert list_declared_sides(camera) == [LEFT_M, RIGHT_M]
 
 
+def test_wet_road_with_markings_stays_observed_at_the_start(tmp_path):
+    road, smooth = draw_road(), draw_road(grain_level=0)
+    for image in (road, smooth):
+        image[200:230, 150:156] = image[280:310, 150:156] = 220
+    camera = build_camera(tmp_path, road)
+    show_images(camera, 8 * [fill_cover(road, 0.7 * smooth)])
+    assert list_declared_sides(camera) == [LEFT_M, RIGHT_M]
+
+
 @pytest.mark.parametrize("earlier_count", [0, 4])
 @pytest.mark.parametrize("shift_px", [(0, 0), (0, 2), (2, 0)])
 def test_shadow_in_a_swaying_view_leaves_the_road_observed(tmp_path, shift_px, earlier_count):

@@ -19,12 +19,20 @@ _MAX_SHIFT_PX: Final = 4  # of a swaying pole, at _CELL_SIZE_PX; a larger estima
 _MIN_USUAL_CORRELATION: Final = 0.25
 _MAX_KEPT_SHARE: Final = 0.25  # of the usual correlation, under a cover
 _MIN_GRAIN_CELL_COUNT: Final = 8
+_MIN_MARKING_COUNT, _MIN_MARKING_CORRELATION = 3, 0.4  # of cells with the snapshot's detail
 _TIME_CONSTANT_S: Final = 10.0  # of the usual values, which thus follow dusk, rain and snow
 _MIN_COVER_SHARE: Final = 0.04  # of the image
 # Differences of logarithms: between the gains of two colours, and from the image's median gain.
 _MIN_TINT, _MIN_GAIN = 0.2, 0.2
 _BLACK_LEVEL: Final = 4  # bounds the logarithm
 _NEIGHBOURHOOD: Final = np.ones((3, 3), np.uint8)
+
+
+def _count_enclosed(is_area: _Cells, is_marked: _Cells) -> int:
+    """Return the number of marked cells in the convex hull of is_area, without its border."""
+    hull = is_area.astype(np.uint8)
+    cv2.fillConvexPoly(hull, cv2.convexHull(cv2.findNonZero(hull)), 1)
+    return int(np.sum(is_marked & (cv2.erode(hull, _NEIGHBOURHOOD) > 0)))
 
 
 class GrainMonitor:
@@ -75,6 +83,8 @@ class GrainMonitor:
         if is_first and (is_reference := is_surface & ~is_occupied & (areas == 0)).any():
             # The unchanged ground shows how much of the snapshot's grain this light leaves.
             usual[areas > 0] = np.median(correlations[is_reference])
+        # Rain or repaving since the snapshot also replaces the grain, but leaves the markings.
+        is_marking = ~is_surface & ~is_occupied & (correlations >= _MIN_MARKING_CORRELATION)
         for is_area in (labels == label for label in range(1, count)):
             # The edge of a shadow in the snapshot resembles grain.
             is_inner = cv2.erode(is_area.astype(np.uint8), _NEIGHBOURHOOD) > 0
@@ -83,6 +93,7 @@ class GrainMonitor:
                 is_area.mean() >= _MIN_COVER_SHARE
                 and has_grain.sum() >= _MIN_GRAIN_CELL_COUNT
                 and correlations[has_grain].sum() < _MAX_KEPT_SHARE * usual[has_grain].sum()
+                and not (is_first and _count_enclosed(is_area, is_marking) >= _MIN_MARKING_COUNT)
             ):
                 is_covered |= is_area
         weight, self._time_s = 1 - math.exp((self._time_s - time_s) / _TIME_CONSTANT_S), time_s
