@@ -31,4 +31,7 @@ We kept a third option: send within the window, but no faster than the link's me
 **Still open.** Such a link carries only a quarter of the budget between the radio's delay and the close. That equals about 0.06 Mbit/s, which scores 32 among near members. A later close would make
 every takeover late, and late tokens must not be fused. Sending an older image before the capture would use the idle time, but needs another pole protocol.
 
+Another tester model found 2 to 3% of abstains at 62 ms and 1.5 to 2.5 Mbit/s too, and suspected the standing grants, which keep their pacing. Giving them the same rule changed nothing at 1.5 Mbit/s, and gained
+at most 1 point at 2.5 (two seeds), so we dropped it. On a link of 6 Mbit/s, both budgets already score about 98 without an abstain.
+
 **Tests.** `test_link_with_spare_capacity_delivers_a_small_budget_before_an_early_close`, which scores 47 without the fix, and the expected failure `test_saturated_link_among_distant_members_causes_few_abstains`.

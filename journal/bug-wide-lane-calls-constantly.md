@@ -14,6 +14,9 @@
 
 **Test.** `test_zone_of_one_lane_ignores_a_strip_beside_its_centre`.
 
+**A regression.** Another tester model found that a zone 5.5 m long across two lanes also counted as one lane, and so lost the call for its unseen lane at 1 of 12 offsets of the grid.
+One lane must now also be 2.8 times as long as it is wide (`test_short_zone_across_several_lanes_calls_for_its_unseen_lane`). A shorter zone in a wide lane can call needlessly, which is the safe side.
+
 **Cost.** In a lane of 5.2 m, an unseen stop line counts from a depth of 2.6 m instead of 2.2 m.
 
 **Unchanged.** A zone can still call until a vehicle has driven in its strip, if it joins such a lane with another one, or if all traffic keeps 0.9 m from its centre. Neither can be told from an unseen lane.

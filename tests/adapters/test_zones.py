@@ -262,6 +262,17 @@ def test_zone_of_one_lane_ignores_a_strip_beside_its_centre(width_m, rectangle, 
     assert bank.get_group_bits(9)[GROUP] == is_called
 
 
+@pytest.mark.parametrize("width_m", [7, 14])
+def test_short_zone_across_several_lanes_calls_for_its_unseen_lane(width_m):
+    bank = DetectorBank(ControllerSettings(0, "cabinet", "private"))
+    points_m = [(0, -15.5), (width_m, -15.5), (width_m, -10), (0, -10)]
+    bank.set_map(build_map([build_zone(points_m)]), 200)
+    area = UnobservedArea([(0, -30, 2.55, 0)], [], is_provisional=True)
+    for time_s in range(10):
+        bank.add_result(build_frame([], time_s, unobserved_area_m=area), START_S + time_s, time_s)
+    assert bank.get_group_bits(9)[GROUP]
+
+
 def test_pulses_stay_apart_on_a_slow_link():
     traffic = join_traffic(
         *(

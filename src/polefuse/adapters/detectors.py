@@ -28,6 +28,8 @@ _MIN_PROVISIONAL_SHARE: Final = 0.5
 _CAR_WIDTH_M, _CAR_AREA_M2 = 2.2, 9.0
 # A narrower zone is one lane, in which a part must also be wide enough to reach the centre line.
 _MIN_TWO_LANE_WIDTH_M: Final = 5.9
+# A zone that is less elongated may instead be a short one across several lanes.
+_MIN_LANE_ASPECT_RATIO: Final = 2.8
 
 
 def _convert_zone(zone: Zone) -> DetectorZone:
@@ -220,7 +222,8 @@ def _is_unobserved(state: ZoneState, area: UnobservedArea, is_provisional: bool)
         return False
     part = shapely.union_all([polygon & shapely.box(*rectangle) for rectangle in vehicles])
     half_width_m = shapely.maximum_inscribed_circle(polygon).length
-    is_one_lane = 2 * half_width_m < _MIN_TWO_LANE_WIDTH_M
+    is_long = polygon.area > _MIN_LANE_ASPECT_RATIO * (2 * half_width_m) ** 2
+    is_one_lane = is_long and 2 * half_width_m < _MIN_TWO_LANE_WIDTH_M
     radius_m = max(_CAR_WIDTH_M, half_width_m * is_one_lane) / 2
     centres = part.buffer(-radius_m, join_style="mitre")
     pieces = shapely.get_parts(centres.buffer(radius_m, join_style="mitre"))
