@@ -412,6 +412,7 @@ No second reader has seen the test changes after ee86ac6c. Those remove the test
 
 - `skipped_frames` is fixed. Its test is the first of `tests/fusion/test_outdated_slots.py`, with the same scene and assertion, two more kinds of gap, and a limit on false objects.
 - The scene of `radar_without_speeds` passes, and is in `tests/pole/test_speedless_radars.py`, where it also forbids an `alternative_class`. The expected failure now has the radar on another pole.
+- When the gate of that fix was narrowed, its 2 Hz case became an expected failure, and the radar's car in the recording moved from 2 m to 1 m from the bus.
 
 ## Takeovers after moves and cuts
 

@@ -42,6 +42,12 @@ def test_radar_without_speeds_on_another_pole_leaves_a_bus_its_class():
     assert list_near_classes(sensors) == {("bus", None)}
 
 
+@mark_known_issue("the bus has left the position in the camera's last image")
+def test_radar_without_speeds_beside_a_slow_camera_leaves_a_bus_its_class():
+    sensors = [Detector(list_buses, rate_hz=2, score=0.7), Detector(list_cars, "radar", score=0.95)]
+    assert list_near_classes([sensors]) == {("bus", None)}
+
+
 @mark_known_issue("a road user who waits there has the same detections")
 @pytest.mark.parametrize(("name", "score"), [("car", 0.6), ("bicycle", 0.9)])
 def test_fixed_detection_places_no_constant_call(name, score):
