@@ -11,7 +11,7 @@ from tests.support.fork_server import COMMAND, run_process
 DIRECTORY = Path(__file__).parent
 
 
-@pytest.fixture(params=["0.4.0"])
+@pytest.fixture(params=["0.4.0", "0.4.1"])
 def release_directory(request, tmp_path):
     extract_archive(DIRECTORY / f"release-{request.param}.tar.xz", tmp_path)
     return tmp_path

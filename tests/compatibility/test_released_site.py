@@ -135,7 +135,7 @@ def set_host_directory(tmp_path, monkeypatch):
     monkeypatch.setenv("POLEFUSE_HOST_DIRECTORY", str(tmp_path / "cache"))
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "01a55688", "0.4.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "01a55688", "0.4.0", "0.4.1"])
 def test_released_site_rereads_identically_and_can_be_changed_and_rebuilt(tmp_path, version):
     cluster = ReleasedCluster(tmp_path, version)
     results = list(map(json.loads, cluster.expected.splitlines()))
@@ -149,7 +149,7 @@ def test_released_site_rereads_identically_and_can_be_changed_and_rebuilt(tmp_pa
         cluster.check_history()
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "01a55688", "0.4.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "01a55688", "0.4.0", "0.4.1"])
 def test_released_backup_restores_results_and_revocations(tmp_path, version):
     cluster = ReleasedCluster(tmp_path, version)
     shutil.rmtree(tmp_path / "cache")
@@ -177,7 +177,7 @@ def has_stored_its_loss(path):
     )
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "01a55688", "0.4.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "01a55688", "0.4.0", "0.4.1"])
 def test_released_volumes_are_imported(tmp_path, version):
     cluster = ReleasedCluster(tmp_path, version)
     names = [node.name for node in cluster.site.nodes]
