@@ -15,7 +15,7 @@ Dropping the rows of all unobserved results was rejected, because a crowd or a t
 **The first fix was wrong in both directions,** as a second tester showed. Its strip of 5 m missed a hidden outer lane, so right turns still read 0 at a share of 1. And a dead pole that hid nothing gave a share of 0,
 because results were incomplete whenever a pole was impaired and anything was unobserved. The strip is now 30 m wide. If all poles have declared their fields, the server also computes the area without the fault, and an equal one is complete.
 
-**Buildings in that strip** still made the studies unobserved, if the dead pole alone saw any ground at all, such as a yard. The archive now keeps the cells that every minute's last complete result has left unobserved, and a fault is not blamed for those.
+**Buildings in that strip** still made the studies unobserved, if the dead pole alone saw any ground at all, such as a yard. The archive now keeps the cells that the last complete result of every 20 s has left unobserved, and a fault is not blamed for those.
 
 | Option | Why not, or why |
 |---|---|

@@ -14,7 +14,9 @@
 
 The same script had a leg with under 2% of the traffic, which the history omits. So a fault now also counts opposite the stem of a T, unless that ground was hidden before.
 
-**Cost.** After a restart, learned coverage is unobserved until each leg has had a vehicle. In 300 s of 16 quiet intersections of the field world, one share fell from 0.967 to 0.949, and the others were unchanged. Undeclared sensors must see 18 m of each leg.
+**That fix had a regression,** which a second tester found. Trips into a garage 12 m from the centre also look like a leg, whose line is never observed, so a healthy T had a share of 0. A line now counts only if an earlier complete result has observed part of it, which `hidden_ground` records. With one sample a minute, it missed a leg that was lost in the archive's first minute, so it takes three.
+
+**Cost.** After a restart, learned coverage is unobserved until each leg has had a vehicle. In 300 s of 16 quiet intersections of the field world, one share fell from 0.967 to 0.949, and the others were unchanged.
 A leg leaves the history after some days without traffic, and its intersection is then observed again.
 
 **Tests.** `spans_a_leg_with_traffic` and `opposite_the_stem`, in `tests/archive/test_observed_ground.py`.

@@ -138,3 +138,10 @@ def test_fault_opposite_the_stem_of_a_t_may_hide_a_minor_leg(tmp_path, is_buildi
     archive.write_period(scene.list_outcomes, PERIOD)
     rows = archive.read_rows("minutes/coverage")
     assert all(row["observes_vehicles"] for row in rows) == is_building
+
+
+@pytest.mark.parametrize(("first_east_m", "is_observed"), [(-18, True), (-30, False)])
+def test_learned_coverage_loses_only_a_leg_that_it_has_had(tmp_path, first_east_m, is_observed):
+    """Trips into a garage, or a sensor's short range, give a leg that ends before 18 m."""
+    areas = ([(-42, -42, east_m, 42, 3 | PROVISIONAL_BIT)] for east_m in (first_east_m, -18))
+    assert write_stages(tmp_path, [(area, False) for area in areas]) == [True, is_observed]

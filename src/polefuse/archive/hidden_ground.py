@@ -2,7 +2,7 @@
 
 A result does not say which part of its unobserved area a fault has added, and a fault can outlast
 the archiver and the saved results. So each shard has a file, with a row for each minute in which
-that ground has changed. It is what the last complete result of every minute has left unobserved,
+that ground has changed. It is what the last complete result of every 20 s has left unobserved,
 since the centre last moved. A provisional area resets it, because a road can lack traffic so far.
 """
 
@@ -21,20 +21,25 @@ from polefuse.config.topology import Centre
 from polefuse.results.batches import OutcomeBatch
 from polefuse.results.coverage import PEDESTRIAN_BIT, PROVISIONAL_BIT, VEHICLE_BIT
 from polefuse.results.row_types import Rows
-from polefuse.studies.crossing_areas import AREA_RADIUS_M
+from polefuse.studies.crossing_areas import AREA_RADIUS_M, HiddenGround
 
 _SHAPE: Final = (2, 2 * AREA_RADIUS_M, 2 * AREA_RADIUS_M)  # is_pedestrian, x, y
+_SAMPLE_FRAMES: Final = 200
 _MAX_ROW_COUNT: Final = 16  # of one intersection; the older ones only serve to fill gaps
 
 
 class _Row(NamedTuple):
-    """cells has the packed bits of an array of _SHAPE, or is empty if they are unknown."""
+    """cells has the packed bits of an array of _SHAPE, or is empty if they are unknown.
+
+    unseen_cells is like its vehicles' half, but a provisional area counts like any other.
+    """
 
     intersection: int
     frame: int
     latitude: float
     longitude: float
     cells: bytes
+    unseen_cells: bytes
 
 
 def _read_rows(store: Store, path: str) -> list[_Row]:
@@ -65,11 +70,11 @@ def _pack_cells(rectangles: Rows) -> NDArray[np.uint8]:
     return np.packbits(is_hidden)
 
 
-def _find_last_areas(batch: OutcomeBatch, unit: Unit) -> dict[int, Rows]:
-    """Return the rectangles of each intersection's last complete result in unit."""
+def _find_last_areas(batch: OutcomeBatch, first_frame: int) -> dict[int, Rows]:
+    """Return the rectangles of each intersection's last complete result in _SAMPLE_FRAMES."""
     results, stops = batch.results, batch.results["rectangle_count"].cumsum(dtype=np.int64)
     is_complete = (results["abstain_reason"] == 0) & (results["incomplete_flag"] == 0)
-    is_complete &= (batch.frames >= unit.first_frame) & (batch.frames < unit.stop_frame)
+    is_complete &= (batch.frames >= first_frame) & (batch.frames < first_frame + _SAMPLE_FRAMES)
     rows = np.flatnonzero(is_complete & (results["has_coverage"] != 0))[::-1]
     ids, indices = np.unique(results["intersection"][rows], return_index=True)
     return {
@@ -78,37 +83,46 @@ def _find_last_areas(batch: OutcomeBatch, unit: Unit) -> dict[int, Rows]:
     }
 
 
+def _intersect_cells(previous: bytes, bits: NDArray[np.uint8]) -> bytes:
+    return bytes(bits & np.frombuffer(previous, np.uint8) if previous else bits)
+
+
+def _unpack_cells(cells: bytes) -> NDArray[np.bool_]:
+    return np.unpackbits(np.frombuffer(cells, np.uint8)).view(np.bool_).reshape(-1, *_SHAPE[1:])
+
+
 def update_hidden_ground(
     store: Store, unit: Unit, batch: OutcomeBatch, centres: Mapping[int, Centre]
-) -> dict[int, NDArray[np.bool_]]:
-    """Save what the results of unit show. Return the known cells by ID: [is_pedestrian, x, y]."""
+) -> HiddenGround:
+    """Save what the results of unit show, and return the cells that are then known."""
     path = get_hidden_ground_path(unit.shard)
     rows = {
         row.intersection: row for row in _read_rows(store, path) if row.frame < unit.first_frame
     }
-    cells = {
-        key: row.cells
+    rows = {
+        key: row
         for key, row in rows.items()
         if centres.get(key) == Centre(row.latitude, row.longitude)
     }
-    new_rows = []
-    for key, rectangles in _find_last_areas(batch, unit).items():
-        previous, cells[key] = cells.get(key, b""), b""
+    earlier_rows, frames = dict(rows), range(unit.first_frame, unit.stop_frame, _SAMPLE_FRAMES)
+    samples = (item for frame in frames for item in _find_last_areas(batch, frame).items())
+    for key, rectangles in samples:
         if (centre := centres.get(key)) is None:
             continue
-        if not (rectangles["user_mask"] & PROVISIONAL_BIT).any():
-            bits = _pack_cells(rectangles)
-            cells[key] = bytes(bits & np.frombuffer(previous, np.uint8) if previous else bits)
-        if cells[key] != previous:
-            new_rows.append(
-                _Row(key, unit.first_frame, centre.latitude, centre.longitude, cells[key])
-            )
+        previous = rows.get(key, _Row(key, 0, centre.latitude, centre.longitude, b"", b""))
+        bits = _pack_cells(rectangles)
+        is_provisional = (rectangles["user_mask"] & PROVISIONAL_BIT).any()
+        rows[key] = previous._replace(
+            cells=b"" if is_provisional else _intersect_cells(previous.cells, bits),
+            unseen_cells=_intersect_cells(previous.unseen_cells, bits[: len(bits) // 2]),
+        )
+    changed_rows = (row for key, row in rows.items() if row != earlier_rows.get(key))
+    new_rows = [row._replace(frame=unit.first_frame) for row in changed_rows]
     if new_rows:
         store.update_file(
             path, _encode_rows(new_rows), lambda _: _encode_rows(_read_rows(store, path) + new_rows)
         )
-    return {
-        key: np.unpackbits(np.frombuffer(item, np.uint8)).view(np.bool_).reshape(_SHAPE)
-        for key, item in cells.items()
-        if item
-    }
+    return HiddenGround(
+        {key: _unpack_cells(row.cells) for key, row in rows.items() if row.cells},
+        {key: _unpack_cells(row.unseen_cells)[0] for key, row in rows.items()},
+    )

@@ -79,7 +79,8 @@ _COLUMN_TYPES: Final = {
     "intersections": {"intersection": pa.int32(), "revision": pa.int64(), "name": pa.string()}
     | {"latitude": pa.float64(), "longitude": pa.float64(), "dashboard_url": pa.string()},
     "hidden_ground": {"intersection": pa.int32(), "frame": pa.int64()}
-    | {"latitude": pa.float64(), "longitude": pa.float64(), "cells": pa.binary()},
+    | {"latitude": pa.float64(), "longitude": pa.float64()}
+    | {"cells": pa.binary(), "unseen_cells": pa.binary()},
 }
 _NULLABLE_COLUMNS: Final = ("post_encroachment_time_s", "entry_heading_deg", "exit_heading_deg")
 SCHEMAS: Final = {

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, Final
 
 import numpy as np
@@ -22,6 +22,7 @@ from polefuse.results.tables import AbstainReason, HazardKind
 from polefuse.studies.conflicts import LISTED_PROBABILITY, find_conflicts
 from polefuse.studies.crossing_areas import (
     AREA_RADIUS_M,
+    HiddenGround,
     tabulate_crossing_areas,
     tabulate_leg_sections,
 )
@@ -247,7 +248,7 @@ def build_coverage_table(
     intersections: Sequence[int],
     maps: Maps,
     history: LegHistory,
-    hidden_cells: Mapping[int, NDArray[np.bool_]],
+    hidden: HiddenGround,
     frames: range,
 ) -> Any:
     """Return the periods into which frames divide. Each gap has a row for all of intersections."""
@@ -255,8 +256,8 @@ def build_coverage_table(
     order = start + np.argsort(batch.results["intersection"][start:stop], kind="stable")
     ids, row_frames = batch.results["intersection"][order], batch.frames[order]
     keys, indices = np.unique(batch.results["intersection"], return_inverse=True)
-    areas = tabulate_crossing_areas(keys.tolist(), maps, history, hidden_cells)
-    sections = tabulate_leg_sections(keys.tolist(), history)
+    areas = tabulate_crossing_areas(keys.tolist(), maps, history, hidden.declared)
+    sections = tabulate_leg_sections(keys.tolist(), history, hidden.unseen)
     reasons, masks = (
         batch.results["abstain_reason"][order],
         _find_observed_users(batch.results, batch.rectangles, areas, sections, indices)[order],

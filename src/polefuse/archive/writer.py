@@ -52,6 +52,7 @@ from polefuse.errors import InputError
 from polefuse.results.batches import decode_batch
 from polefuse.results.row_types import ROW_DTYPES, OutcomeRows
 from polefuse.results.rows import encode_rows
+from polefuse.studies.crossing_areas import HiddenGround
 from polefuse.studies.movements import Maps, list_truncated_intersections
 from polefuse.studies.tracks import build_tracks
 from polefuse.studies.trajectories import build_trajectories
@@ -71,7 +72,7 @@ def compile_archive_kernels() -> None:
     batch = decode_batch([(0, encode_rows(rows))], has_tokens=False)
     tracks = build_tracks(batch)
     build_track_table(tracks, range(0))
-    build_coverage_table(batch, [], [], {}, {}, {}, range(0))
+    build_coverage_table(batch, [], [], {}, {}, HiddenGround({}, {}), range(0))
     list_truncated_intersections(trajectories := build_trajectories(tracks), {}, range(0), 0)
     build_passage_table([(trajectories, tracks.intersections)], {}, {}, range(0))
     build_conflict_tables(batch, trajectories, {}, range(0))
@@ -310,9 +311,9 @@ class ShardWriter:
         if (history := self._leg_histories.get(unit.first_frame)) is None:
             history = read_leg_history(self.store, unit)
         centres = self._get_current_centres() | self._earlier_centres
-        hidden_cells = update_hidden_ground(self.store, unit, batch, centres)
+        hidden = update_hidden_ground(self.store, unit, batch, centres)
         coverage = build_coverage_table(
-            batch, gaps, intersections, self._maps, history, hidden_cells, frames
+            batch, gaps, intersections, self._maps, history, hidden, frames
         )
         if unit != quarter:
             self._write_tracks(unit, build_track_table(tracks, frames), coverage)

@@ -3,7 +3,7 @@
 A frame is observed if it is archived, is no abstain, and its unobserved area stays 8 m from the
 centre. For pedestrians, it must also spare the mapped crosswalks, or else the first 15 m of each
 leg. All poles work beside a provisional area, so it counts only if it spans a leg that has had
-traffic. Road users that are seen in other frames still count.
+traffic and was once observed. Road users that are seen in other frames still count.
 
 A vehicle is counted when it passes closest to the centre, if that is within 20 m. Its directions on
 entering and leaving a circle of 26 m give its two legs. The legs come from the traffic of the last

@@ -1,7 +1,6 @@
 """The ground that must be observed for an intersection's road users to count as observed."""
 
 import cmath
-import itertools
 import math
 from collections.abc import Mapping, Sequence
 from typing import Final, NamedTuple
@@ -22,6 +21,13 @@ _CROSSWALK_INSET_M: Final = 0.75
 _AXIS_M: Final = np.arange(-AREA_RADIUS_M, AREA_RADIUS_M) + 0.5
 _CELL_CENTRES_M: Final = (_AXIS_M[:, None] + 1j * _AXIS_M).astype(np.complex64)  # [x, y]
 _SQUARE_RADII_M: Final = np.maximum(abs(_CELL_CENTRES_M.real), abs(_CELL_CENTRES_M.imag))
+
+
+class HiddenGround(NamedTuple):
+    """Cells by intersection ID, where they are known."""
+
+    declared: Mapping[int, NDArray[np.bool_]]  # [is_pedestrian, x, y]: outside the declared fields
+    unseen: Mapping[int, NDArray[np.bool_]]  # [x, y]: never observed for vehicles
 
 
 class _Extent(NamedTuple):
@@ -59,13 +65,26 @@ def _is_stem(direction: complex, directions: Sequence[complex]) -> bool:
     return all((item * direction.conjugate()).real > -math.sqrt(0.5) for item in directions)
 
 
+def _list_seen_sections(
+    weights: LegWeights | None, is_unseen: NDArray[np.bool_] | None
+) -> NDArray[np.complex128]:
+    """Omit the directions of trips that end before their section, as in a garage."""
+    if is_unseen is None:
+        return np.zeros((0, len(_SECTION_M)), np.complex128)
+    points_m = np.outer(np.array(_list_leg_directions(weights)[0], np.complex128), _SECTION_M)
+    x, y = ((item + AREA_RADIUS_M).astype(np.int64) for item in (points_m.real, points_m.imag))
+    return np.asarray(points_m[~is_unseen[x, y].all(axis=1)], np.complex128)
+
+
 def tabulate_leg_sections(
-    intersections: Sequence[int], history: Mapping[int, LegWeights]
+    intersections: Sequence[int],
+    history: Mapping[int, LegWeights],
+    unseen_cells: Mapping[int, NDArray[np.bool_]],
 ) -> tuple[NDArray[np.complex128], NDArray[np.int64]]:
-    """Return points [leg, point] across the legs with traffic, and each intersection's offset."""
-    directions = [_list_leg_directions(history.get(key))[0] for key in intersections]
-    points_m = np.outer(np.array([*itertools.chain(*directions)], np.complex128), _SECTION_M)
-    return points_m, np.cumsum([0, *map(len, directions)])
+    """Return points [leg, point] across the legs once observed, and each intersection's offset."""
+    parts = [_list_seen_sections(None, None)]  # It is empty, and gives the first offset.
+    parts += (_list_seen_sections(history.get(key), unseen_cells.get(key)) for key in intersections)
+    return np.concatenate(parts), np.cumsum(list(map(len, parts)))
 
 
 def _mark_streets(extent: _Extent, directions: Sequence[complex]) -> NDArray[np.bool_]:
