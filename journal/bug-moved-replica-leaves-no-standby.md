@@ -17,6 +17,10 @@ Each row has 33 instants. Five real trials of the tester's script then had no la
 
 **Rejected on paper.** The new run could fetch the open plans. That takes a round trip more, and would start its stream with frames that are already late.
 
+**A regression.** The rule first applied at any distance. A second tester model then saw late frames in 5 of 37 real moves at 58 to 60 ms without any fault, against none of 34 before.
+There, the third member's last moment precedes the healthy peer's proposal, and preempts it. The third member now takes this role only among near members, so the bug remains across zones.
+`test_move_among_distant_members_makes_nothing_late` covers the regression.
+
 **Test.** `test_node_fault_after_a_move_of_the_owner_or_standby_makes_nothing_late`.
 
 ## Across zones (open)

@@ -16,6 +16,6 @@ def list_late_frames(offset_frames, failed_node, failure_delay_ms, move_duration
         cluster.replicas[moved_node].inherit_vote_bound(vote_bound)
 
     cluster.call_later(move_duration_ms * MILLISECOND_NS, start_replica)
-    cluster.call_later(failure_delay_ms * MILLISECOND_NS, cluster.replicas.pop, failed_node)
+    cluster.call_later(failure_delay_ms * MILLISECOND_NS, cluster.replicas.pop, failed_node, None)
     cluster.run_frames(25)
     return [key for key in frames if cluster.latencies_ns.get(key, 2 * DEADLINE_NS) > DEADLINE_NS]

@@ -36,7 +36,7 @@ Member | Starts a round
 - The standby, if the owner has missed one of the previous two frames and is silent: The duration of
   a usual frame before the close. Between 44% utilization and saturation, a frame counts as missed
   from the second step, without waiting for its decision.
-- The third member, if the owner or the standby has restarted since the plan, or if a distant
+- The third member, if a near owner or standby has restarted since the plan, or if a distant
   standby has missed the owner's last five proposals: At that last moment.
 - A proposer that was preempted: As soon as no other round is making progress.
 - Any other member: It first asks its peers for the decision, and starts a round 250 ms later.

@@ -480,11 +480,12 @@ class TakeoverScheduler:
         node, last_frame = self._restart
         if not state.receivers or state.owner.node == self._membership.node:
             return False
-        is_planned = node != state.owner.node and frame <= last_frame
+        if self._timing.are_members_near:  # A distant takeover would preempt the healthy peer.
+            is_planned = node != state.owner.node and frame <= last_frame
+            return is_planned or self._has_owner_restarted(state)
         # By then, _is_cut_from_owner holds at the standby.
         unanswered_count = self.cut_links.count_unanswered_frames(state.owner.node, frame)
-        is_cut = unanswered_count >= _OWNER_SILENCE_FRAMES
-        return is_planned or is_cut or self._has_owner_restarted(state)
+        return unanswered_count >= _OWNER_SILENCE_FRAMES
 
     def _has_owner_restarted(self, state: _OpenFrame) -> bool:
         peer = self._membership.peers.get(state.owner.node)
