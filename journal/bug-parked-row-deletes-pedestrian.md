@@ -30,6 +30,9 @@ The benchmark showed **a second bug**: of two cyclists abreast, the nearer rider
 | A share of 0.7, or 0.6 | At 0.3 m of scatter, 30% and 10% of the sightings behind a row were still deleted, and 85% and 63% after parking. With 0.5, 10% and 43%. |
 | No preference for a two-wheeler that is not parked | A cyclist who rode along a row was paired with the row, and was a pedestrian in 10% of the sightings instead of 0.1%. |
 
+**A regression.** Another tester model saw twelve riders, 2.3 m apart, become pedestrians. Their bicycles occupy each position for half of the time, so each rider seemed to dismount. One who covers the 2.5 m in under 1.1 s now stays a rider.
+In `test_dense_file_of_riders_has_no_pedestrian`, that took 267 false sightings to none, and no cell of the benchmark rose by more than 0.3. Such a file below about 2.3 m/s still has the fault.
+
 **Cost.** In a slow or endless file, up to 1.3 more of 100 riders' sightings are pedestrians. An image with ten people takes 0.4 ms instead of 0.35.
 A person whose box lands within 0.7 m of a two-wheeler is still its rider in that image, and so is one who dismounts and stays behind their own.
 

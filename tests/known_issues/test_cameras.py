@@ -42,3 +42,10 @@ def test_driver_of_a_bus_that_has_not_moved_is_no_pedestrian(tmp_path):
     ]
     boxes = Boxes(np.divide(boxes_px, SIZE_PX * 2), np.array([0.9, 0.7]), ["bus", "person"])
     assert [item["class"] for item in build_camera(tmp_path).locate_boxes(boxes)] == ["bus"]
+
+
+@mark_known_issue("without markings, it differs from the snapshot as a cover does")
+def test_unmarked_wet_road_stays_observed_at_the_start(tmp_path):
+    camera = build_camera(tmp_path, road := draw_road())
+    show_images(camera, 8 * [fill_cover(road, 0.7 * draw_road(grain_level=0))])
+    assert len(list_declared_sides(camera)) == 2

@@ -8,22 +8,12 @@ from tests.support.pole.coverage import (
     EAST_HALF_M,
     WEST_LANE,
     list_unobserved_zones,
-    run_results,
 )
-from tests.support.pole.detectors import Detector, DetectorCluster, list_nothing
+from tests.support.pole.field_changes import SQUARE_M, change_field
 from tests.support.sector_cluster import RADIO_DELAY_NS
 
-SQUARE_M = (-60 - 60j, 60 - 60j, 60 + 60j, -60 + 60j)
 # Its declaration needs two fragments.
 EASTERN_POLYGON_M = (-60j, 20 - 61j, 40 - 61j, 60 - 60j, 60 + 60j, 40 + 61j, 20 + 61j, 60j)
-
-
-def change_field(previous_m, field_m, inject_fault=lambda cluster: None, frame_count=150):
-    cluster = DetectorCluster(4 * [[Detector(list_nothing, field_of_view_m=previous_m)]])
-    cluster.run_frames(100)
-    inject_fault(cluster)
-    cluster.detectors = 4 * [[Detector(list_nothing, field_of_view_m=field_m)]]
-    return run_results(cluster, frame_count)[3:]
 
 
 def test_ground_that_a_sensor_gives_up_is_unobserved_at_once():

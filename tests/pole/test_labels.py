@@ -6,22 +6,10 @@ import pytest
 from polefuse.codec.bundle import load_bundle
 from polefuse.constants import CLASS_NAMES
 from polefuse.pole import DetectionEncoder
-from polefuse.pole.detection_lines import convert_boxes
-from polefuse.pole.labels import Role, get_label, select_road_users
-from polefuse.pole.person_history import PersonHistory
+from polefuse.pole.labels import Role, get_label
 from polefuse.simulation.replay.files import load_recording
+from tests.support.pole.labels import build_box, count_pedestrians, list_classes
 from tests.support.simulation.recordings import write_rows
-
-
-def build_box(name, offset_m=0j, score=0.9, **fields):
-    return {"x_m": 20 + offset_m.real, "y_m": offset_m.imag, "score": score, "class": name} | fields
-
-
-def list_classes(*items, capture_ns=0, history=None):
-    boxes, names = convert_boxes(items)
-    labels, history = list(map(get_label, names)), history or PersonHistory()
-    users, _ = select_road_users(boxes, labels, capture_ns, history)
-    return [CLASS_NAMES[index] for index in users["class_index"]]
 
 
 @pytest.mark.parametrize(
@@ -87,20 +75,6 @@ def test_person_on_a_vehicle_is_no_pedestrian(boxes, expected):
 )
 def test_person_beside_a_vehicle_or_on_a_doubtful_one_is_a_pedestrian(boxes):
     assert list_classes(*boxes).count("pedestrian") == 1
-
-
-def count_pedestrians(list_boxes, rate_hz, duration_s=8, noise_m=0.1):
-    """Return the time of each image, and its number of pedestrians."""
-    history, generator = PersonHistory(), np.random.default_rng(0)
-    times_s, counts = np.arange(0, duration_s, 1 / rate_hz), []
-    for time_s in times_s:
-        boxes = [
-            box | {key: box[key] + generator.normal(0, noise_m) for key in ("x_m", "y_m")}
-            for box in list_boxes(time_s)
-        ]
-        classes = list_classes(*boxes, capture_ns=round(time_s * 1e9), history=history)
-        counts.append(classes.count("pedestrian"))
-    return times_s, np.array(counts)
 
 
 @pytest.mark.parametrize("rate_hz", [2, 10, 30])
@@ -210,3 +184,16 @@ def test_recording_has_the_labels_of_live_input(tmp_path, caplog):
     assert motorcycle.detections[["length_m", "width_m"]].tolist() == [(2.1, 0.8)]
     assert unknown.has_unknown_label and not rider.has_unknown_label
     assert "'Lastwagen' is unknown" in caplog.text and get_label("").role is Role.UNKNOWN
+
+
+def test_dense_file_of_riders_has_no_pedestrian():
+    def list_boxes(time_s):
+        positions_m = [20 + (3 * (time_s - 3) - 2.3 * index) * 1j for index in range(12)]
+        return [
+            build_box(name, position_m * factor - 20)
+            for position_m in positions_m
+            for name, factor in (("bicycle", 1), ("person", 1.06))
+        ]
+
+    times_s, counts = count_pedestrians(list_boxes, 10, 14)
+    assert not counts[times_s > 3].any()

@@ -28,6 +28,8 @@ _SAMPLE_INTERVAL_NS, _MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 3 * SECOND_NS // 10,
 _PARKED_RADIUS_M, _MIN_PARKED_SHARE = 0.6, 0.5
 # A rider has dismounted after moving this far with only parked two-wheelers.
 _MIN_WALKED_M: Final = 2.5
+# A faster one rides in a file, which is dense enough to resemble a parked row.
+_MIN_WALK_NS: Final = 11 * SECOND_NS // 10
 _TRACK: Final = np.dtype(
     [
         ("position_m", "c16"),
@@ -37,6 +39,7 @@ _TRACK: Final = np.dtype(
         ("joint_m", "c16"),  # position_m in the newest image with a vehicle
         ("start_m", "c16", 2),  # of the person and the vehicle when they met; NaN once they part
         ("riding_m", "c16"),  # the same, with a vehicle that is not parked
+        ("riding_ns", "i8"),  # of riding_m
         ("is_carried", "?"),
     ]
 )
@@ -101,7 +104,9 @@ class PersonHistory:
         has_parted = abs(people_m - new["joint_m"]) > _PARTING_M
         new["start_m"][has_parted], new["is_carried"][has_parted] = np.nan, False
         is_riding = is_joint & ~is_parked
-        new["riding_m"][is_riding] = people_m[is_riding]
+        is_fast = capture_ns - new["riding_ns"] < _MIN_WALK_NS
+        is_riding |= is_joint & is_fast & (abs(people_m - new["riding_m"]) >= _MIN_WALKED_M)
+        new["riding_m"][is_riding], new["riding_ns"][is_riding] = people_m[is_riding], capture_ns
         new["is_carried"] &= ~is_parked | (abs(people_m - new["riding_m"]) < _MIN_WALKED_M)
         # Passing from one parked two-wheeler to the next is no travel of a vehicle.
         has_met = is_parked | (is_joint & np.isnan(new["start_m"][:, 0]))
