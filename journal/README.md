@@ -559,6 +559,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [archive-deleted-quarter-reads-as-zero](bug-archive-deleted-quarter-reads-as-zero.md),
 [archive-full-store-restart-frees-nothing](bug-archive-full-store-restart-frees-nothing.md),
 [archive-late-mount-leaves-hole](bug-archive-late-mount-leaves-hole.md),
+[archive-misses-an-added-intersection](bug-archive-misses-an-added-intersection.md),
 [archive-missing-intersections-file-hides-intersection](bug-archive-missing-intersections-file-hides-intersection.md),
 [archive-new-survey-crashes-archiver](bug-archive-new-survey-crashes-archiver.md),
 [archive-no-hard-links-loses-quarter](bug-archive-no-hard-links-loses-quarter.md),
@@ -569,10 +570,12 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [archive-sector-paths-unreadable](bug-archive-sector-paths-unreadable.md),
 [batch-prediction-out-of-bounds](bug-batch-prediction-out-of-bounds.md),
 [better-token-withheld](bug-better-token-withheld.md),
+[brief-observation-ranks-last](bug-brief-observation-ranks-last.md),
 [cached-loss-hides-result](bug-cached-loss-hides-result.md),
 [camera-login-and-certificate](bug-camera-login-and-certificate.md),
 [car-behind-short-bus](bug-car-behind-short-bus.md),
 [chown-stops-backups](bug-chown-stops-backups.md),
+[client-gap-after-a-move](bug-client-gap-after-a-move.md),
 [clock-correction-pause](bug-clock-correction-pause.md),
 [clock-hides-frozen-picture](bug-clock-hides-frozen-picture.md),
 [clocks-behind-supersede-archive](bug-clocks-behind-supersede-archive.md),
@@ -583,6 +586,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [conflict-listed-by-two-shards](bug-conflict-listed-by-two-shards.md),
 [conflict-rate-mixes-periods](bug-conflict-rate-mixes-periods.md),
 [counts-and-ranks](bug-counts-and-ranks.md),
+[counts-lost-across-a-gap](bug-counts-lost-across-a-gap.md),
 [crosswalks-and-buildings](bug-crosswalks-and-buildings.md),
 [cut-link-makes-distant-owner-late](bug-cut-link-makes-distant-owner-late.md),
 [cut-off-primary-saves-no-evidence](bug-cut-off-primary-saves-no-evidence.md),
@@ -608,10 +612,14 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [history-read-from-saturated-replica](bug-history-read-from-saturated-replica.md),
 [history-write-without-a-manifest](bug-history-write-without-a-manifest.md),
 [image-held-until-next](bug-image-held-until-next.md),
+[import-refuses-removed-intersection](bug-import-refuses-removed-intersection.md),
 [import-skips-forgotten-sector](bug-import-skips-forgotten-sector.md),
+[joining-member-lacks-last-plans](bug-joining-member-lacks-last-plans.md),
 [knock-keeps-surveyed-field](bug-knock-keeps-surveyed-field.md),
 [last-result-lost](bug-last-result-lost.md),
+[learned-coverage-lost-at-restart](bug-learned-coverage-lost-at-restart.md),
 [locked-hole-stops-archiver](bug-locked-hole-stops-archiver.md),
+[log-fault-outlasts-a-handover](bug-log-fault-outlasts-a-handover.md),
 [lone-pole-knock-across-restarts](bug-lone-pole-knock-across-restarts.md),
 [lone-pole-turned-sensor](bug-lone-pole-turned-sensor.md),
 [long-detection-list](bug-long-detection-list.md),
@@ -626,8 +634,11 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [missing-group-silences-controller](bug-missing-group-silences-controller.md),
 [model-that-reports-nobody](bug-model-that-reports-nobody.md),
 [moved-centre-drops-calls](bug-moved-centre-drops-calls.md),
+[moved-poles-with-few-uploads](bug-moved-poles-with-few-uploads.md),
+[moved-replica-leaves-no-standby](bug-moved-replica-leaves-no-standby.md),
 [near-side-of-long-vehicles](bug-near-side-of-long-vehicles.md),
 [needless-calls](bug-needless-calls.md),
+[neighbours-in-disjoint-fields](bug-neighbours-in-disjoint-fields.md),
 [neighbours-lane-joined](bug-neighbours-lane-joined.md),
 [nested-map-blocks-map-api](bug-nested-map-blocks-map-api.md),
 [new-id-behind-a-bus](bug-new-id-behind-a-bus.md),
@@ -639,25 +650,31 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [other-traffic-fused](bug-other-traffic-fused.md),
 [outage-abstains-lost](bug-outage-abstains-lost.md),
 [outdated-routes-filter-results](bug-outdated-routes-filter-results.md),
+[owner-fails-behind-a-cut-link](bug-owner-fails-behind-a-cut-link.md),
 [pages-lose-work](bug-pages-lose-work.md),
 [pages-misstate-their-content](bug-pages-misstate-their-content.md),
+[parked-row-deletes-pedestrian](bug-parked-row-deletes-pedestrian.md),
 [pause-counted-as-load](bug-pause-counted-as-load.md),
 [platoon-teaches-survey-offset](bug-platoon-teaches-survey-offset.md),
 [pole-change-on-the-frame-path](bug-pole-change-on-the-frame-path.md),
 [pole-clock-corrected-twice](bug-pole-clock-corrected-twice.md),
 [pole-declarations-overload-worker](bug-pole-declarations-overload-worker.md),
 [priority-and-signal-log](bug-priority-and-signal-log.md),
+[priority-for-the-wrong-bus](bug-priority-for-the-wrong-bus.md),
+[queue-behind-unobserved-stop-line](bug-queue-behind-unobserved-stop-line.md),
 [radar-without-speeds-overwrites-bus](bug-radar-without-speeds-overwrites-bus.md),
 [range-corrupts-neighbour](bug-range-corrupts-neighbour.md),
 [read-during-import-counts-as-corrupt](bug-read-during-import-counts-as-corrupt.md),
 [read-from-one-disk](bug-read-from-one-disk.md),
 [record-writing-counted-as-lag](bug-record-writing-counted-as-lag.md),
+[red-light-entries-dropped](bug-red-light-entries-dropped.md),
 [refill-deletes-another-sector](bug-refill-deletes-another-sector.md),
 [refused-backlog-round-stops-takeovers](bug-refused-backlog-round-stops-takeovers.md),
 [refused-copy-reported-as-fork](bug-refused-copy-reported-as-fork.md),
 [removed-pole-observes-with-node-down](bug-removed-pole-observes-with-node-down.md),
 [removed-sensor-stays-observed](bug-removed-sensor-stays-observed.md),
 [repaired-pole-keeps-knock](bug-repaired-pole-keeps-knock.md),
+[restart-forgets-cover](bug-restart-forgets-cover.md),
 [restore-fails-on-shard](bug-restore-fails-on-shard.md),
 [restore-fails-on-unknown-member](bug-restore-fails-on-unknown-member.md),
 [restore-forgets-sector-directory](bug-restore-forgets-sector-directory.md),
@@ -672,33 +689,43 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [site-commands-discard-silently](bug-site-commands-discard-silently.md),
 [slow-clock-hides-abstains](bug-slow-clock-hides-abstains.md),
 [slow-detector-passes-calibrate](bug-slow-detector-passes-calibrate.md),
+[slow-disk-takeover-is-late](bug-slow-disk-takeover-is-late.md),
+[slow-sensor-hidden-from-calibration](bug-slow-sensor-hidden-from-calibration.md),
+[small-budget-across-zones](bug-small-budget-across-zones.md),
 [small-operator-faults](bug-small-operator-faults.md),
+[smaller-field-sent-to-dead-node](bug-smaller-field-sent-to-dead-node.md),
 [sole-witness-erased](bug-sole-witness-erased.md),
 [stale-nodes-vouch-for-each-other](bug-stale-nodes-vouch-for-each-other.md),
 [stale-phase](bug-stale-phase.md),
 [stale-slots-after-a-gap](bug-stale-slots-after-a-gap.md),
 [stale-status-after-a-change](bug-stale-status-after-a-change.md),
+[stalled-disk-keeps-old-map](bug-stalled-disk-keeps-old-map.md),
 [stretched-or-rotated-video](bug-stretched-or-rotated-video.md),
 [studies-misjudge-observation](bug-studies-misjudge-observation.md),
 [studies-outlive-a-revocation](bug-studies-outlive-a-revocation.md),
 [studies-server-limits](bug-studies-server-limits.md),
 [survey-displaces-camera](bug-survey-displaces-camera.md),
 [suspension-sets-group-clock-back](bug-suspension-sets-group-clock-back.md),
+[swaying-shadow-withdraws-road](bug-swaying-shadow-withdraws-road.md),
 [token-expiry-by-a-wrong-clock](bug-token-expiry-by-a-wrong-clock.md),
 [token-in-logs](bug-token-in-logs.md),
 [trailers-exclude-healthy-pole](bug-trailers-exclude-healthy-pole.md),
+[turn-in-a-gap-counted-as-through](bug-turn-in-a-gap-counted-as-through.md),
 [turned-sensor-hides-road-users](bug-turned-sensor-hides-road-users.md),
 [turning-lane-names-through-traffic](bug-turning-lane-names-through-traffic.md),
 [two-processes-of-one-node](bug-two-processes-of-one-node.md),
 [unknown-heading-loses-call](bug-unknown-heading-loses-call.md),
+[unseen-leg-reads-observed](bug-unseen-leg-reads-observed.md),
 [vehicle-deleted-beside-van](bug-vehicle-deleted-beside-van.md),
 [vehicles-face-backwards](bug-vehicles-face-backwards.md),
 [wait-through-an-outage-not-counted](bug-wait-through-an-outage-not-counted.md),
 [weak-detection-late-after-start](bug-weak-detection-late-after-start.md),
 [weak-radar-ghosts-published](bug-weak-radar-ghosts-published.md),
 [wgs-84-names-refused](bug-wgs-84-names-refused.md),
+[wide-lane-calls-constantly](bug-wide-lane-calls-constantly.md),
 [wide-turns-count-zero](bug-wide-turns-count-zero.md),
 [without-after-replacement-fails](bug-without-after-replacement-fails.md),
 [worker-memory-grows](bug-worker-memory-grows.md),
+[worker-move-mixes-budgets](bug-worker-move-mixes-budgets.md),
 [worker-move-removes-fault-tolerance](bug-worker-move-removes-fault-tolerance.md),
 [zone-with-blind-stop-line](bug-zone-with-blind-stop-line.md)
