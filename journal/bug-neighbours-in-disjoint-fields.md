@@ -14,7 +14,10 @@
 | At 1 m, cyclists at 1.2 m, and two who walk abreast at 1.2 m | 200 each | 0 |
 | With 0.3 m of noise, at 1 m and at 1.5 m | 200, 174 | 200, 21 |
 
-**Cost.** None was found. Pedestrians who stand on the border or cross it were listed once in 16 scenes, with up to 0.4 m of noise and poles that disagree by up to 1 m.
+**A regression.** Another tester model found that this also held where both bodies were outside both fields, as on a pavement beside declared roads. If the poles disagreed by 1.5 m there, a pedestrian was doubled in 407 of 420 results.
+Each must now also lie inside the fields of its own pole.
+
+**Cost.** No other was found. Pedestrians who stand on the border or cross it were listed once in 16 scenes, with up to 0.4 m of noise and poles that disagree by up to 1 m.
 
 **Still open.** Neighbours within about 1 m are one object, as are those within 1.5 m where the declared fields overlap. Three pairs with the same offset stayed merged at 1 m, and with 0.3 m of noise at 1.5 m; I did not trace why.
 

@@ -36,14 +36,16 @@ def _is_faced(fields: RecordArray, poles: RecordArray, sensor_row: int, body: Bo
 def are_unshared(
     fields: RecordArray, poles: RecordArray, sensor_rows: tuple[int, int], first: Body, second: Body
 ) -> bool:
-    """Return whether each small body lies outside the declared fields of the other's pole.
+    """Return whether each small body lies in the declared fields of its own pole alone.
 
     sensor_rows report first and second. One road user could then only be on the fields' border.
     """
-    return not (
-        min(first.class_index, second.class_index) <= BUS
-        or _is_faced(fields, poles, sensor_rows[0], second)
-        or _is_faced(fields, poles, sensor_rows[1], first)
+    return (
+        min(first.class_index, second.class_index) > BUS
+        and not _is_faced(fields, poles, sensor_rows[0], second)
+        and not _is_faced(fields, poles, sensor_rows[1], first)
+        and _is_faced(fields, poles, sensor_rows[0], first)
+        and _is_faced(fields, poles, sensor_rows[1], second)
     )
 
 
