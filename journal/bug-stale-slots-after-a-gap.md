@@ -39,6 +39,8 @@ A 2 Hz pole may have been quiet for 0.4 s before the gap, so its objects can get
 
 **Still so.** The slots of one silent pole coast for up to 6 s, and can then take another road user's tokens. After 2 s, under 1% of the IDs move in the field world. With feature tokens, 5 to 8 objects per 100 of the first result are false, as at a start.
 
-A tester model also found that waiting road users can vanish for up to 0.9 s, about 2 s after a pause, at the smallest budget. 619cc8bc does that too. The likely cause is that a slot ends 6 s after its last token; no fix was tried (`pause_and_small_grants`).
+A tester model also found that waiting road users can vanish for up to 0.9 s, about 2 s after a pause, at the smallest budget. 619cc8bc does that too. The likely cause is that a slot ends 6 s after its last token (`pause_and_small_grants`).
+`experiments/reported_slots_outlast_tokens.patch` allows 12 s for a confident, standing slot that summaries still report. It passes that test, but we could not show a gain on real processes: in one run each of the tester's script, it missed
+one sighting and the unchanged source none. In the field world, four seeds were equal at 0.25 Mbit/s, and at 0.12 they averaged 77.3 against 77.5. So it is not applied, and the cause is unconfirmed.
 
 **Tests.** `tests/fusion/test_outdated_slots.py`. Five of its cases fail without the fix.

@@ -1,5 +1,6 @@
 """A late volume adds the results of lost frames, and nothing else."""
 
+import functools
 import json
 import os
 import re
@@ -17,6 +18,7 @@ from polefuse.storage.frame_set import FrameSet
 from polefuse.storage.requests import ManifestRecord, SealRecord, WriteHistory, WriteVotes
 from polefuse.storage.saved_replica import SavedReplica
 from polefuse.storage.values import LOST_OUTCOME, HistoryEntry
+from tests.support.known_issues import check_precondition, mark_known_issue
 from tests.support.outcomes import build_outcome
 from tests.support.process_cluster import wait_until
 from tests.support.replication.replica_directory import build_checkpoint, execute_requests
@@ -178,6 +180,29 @@ def test_import_has_an_intersection_whose_removal_the_restore_has_forgotten(clus
     replace_machines(cluster, monkeypatch)
     restore_site(cluster)
     assert set(fetch_answers(cluster, "n0", 1, results).values()) == {410}
+    with restart_nodes(cluster, ["n0"]):
+        run_import(cluster, "n0-volume")
+    wait_until(lambda: fetch_answers(cluster, "n0", 1, results) == results)
+
+
+@mark_known_issue("nothing records the centres between those two changes")
+@pytest.mark.processes
+def test_import_has_the_frames_between_forgotten_changes(cluster, monkeypatch):
+    create_copies(cluster)
+    set_budget = functools.partial(
+        cluster.run_command, "site", "set-budget", cluster.site.sectors[0].name
+    )
+    set_budget("9")
+    receive_saved_results(cluster, 1)  # until that change has taken effect
+    results = receive_saved_results(cluster, 1)
+    cluster.run_command("site", "remove-intersections", "id:1")
+    for budget_mbit_s in ("10", "11", "12"):
+        set_budget(budget_mbit_s)
+    receive_saved_results(cluster, 0)
+    replace_machines(cluster, monkeypatch)
+    restore_site(cluster)
+    statuses = set(fetch_answers(cluster, "n0", 1, results).values())
+    check_precondition(statuses == {410}, "the restore has lost the frames")
     with restart_nodes(cluster, ["n0"]):
         run_import(cluster, "n0-volume")
     wait_until(lambda: fetch_answers(cluster, "n0", 1, results) == results)
