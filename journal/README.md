@@ -671,6 +671,7 @@ Bugs with one cause share an entry. The [open ones](../docs/known-issues.md) hav
 [refill-deletes-another-sector](bug-refill-deletes-another-sector.md),
 [refused-backlog-round-stops-takeovers](bug-refused-backlog-round-stops-takeovers.md),
 [refused-copy-reported-as-fork](bug-refused-copy-reported-as-fork.md),
+[release-fixture-before-a-format-change](bug-release-fixture-before-a-format-change.md),
 [removed-pole-observes-with-node-down](bug-removed-pole-observes-with-node-down.md),
 [removed-sensor-stays-observed](bug-removed-sensor-stays-observed.md),
 [repaired-pole-keeps-knock](bug-repaired-pole-keeps-knock.md),
