@@ -401,7 +401,7 @@ No second reader has seen the test changes after ee86ac6c. Those remove the test
 - `stops_receiving_soon` moved from `known_issues/` to `tests/replication/test_site_changes.py`, unchanged.
 - `test_intersection_added_during_a_blocked_move_lacks_no_later_frame` became a second seed of `..._is_served_within_5_s`, since it is the same bug. The assertion is unchanged.
 
-- `two_shards_list` moved to `archive/test_close_shards.py`, with more assertions. `beside_a_parked_bus` passes with its old assertion; its new adapter now reads the saved results, as a real one does.
+- `two_shards_list` (`known_issues/test_close_shards.py`, now removed) moved to `archive/test_close_shards.py`, with more assertions. `beside_a_parked_bus` passes with its old assertion; its new adapter now reads the saved results, as a real one does.
 - `fault_beside_buildings` moved to `archive/test_observed_ground.py`, with nearer buildings on all four corners and a new archiver for each minute. The expected failure of that name now has learned coverage.
 - `test_archive_of_another_site_or_format_is_refused` uses the next format instead of 4, which now exists.
 
@@ -410,7 +410,7 @@ No second reader has seen the test changes after ee86ac6c. Those remove the test
 
 ## Outdated slots and radars without speeds
 
-- `skipped_frames` is fixed. Its test is the first of `tests/fusion/test_outdated_slots.py`, with the same scene and assertion, two more kinds of gap, and a limit on false objects.
+- `skipped_frames` (`known_issues/test_skipped_frames.py`, now removed) is fixed. Its test is the first of `tests/fusion/test_outdated_slots.py`, with the same scene and assertion, two more kinds of gap, and a limit on false objects.
 - The scene of `radar_without_speeds` passes, and is in `tests/pole/test_speedless_radars.py`, where it also forbids an `alternative_class`. The expected failure now has the radar on another pole.
 - When the gate of that fix was narrowed, its 2 Hz case became an expected failure, and the radar's car in the recording moved from 2 m to 1 m from the bus.
 
@@ -419,3 +419,8 @@ No second reader has seen the test changes after ee86ac6c. Those remove the test
 - `test_takeover_in_a_radio_spike_with_slow_writes_is_on_time` passes, and moved to `sector/test_slow_disk_takeover.py` with three more cases. Two other instants with its 40 ms remain an expected failure.
 - The one-way cuts of `test_cut_link_among_three_distant_members_makes_nothing_late` pass, and moved to `simulation/test_faulty_standby.py`. The expected failure now has two-way cuts on other seeds.
 - `test_takeover_by_a_distant_last_member_in_a_radio_spike_is_on_time` no longer failed on seed 9009. It has 9038, the only one of 60 that does.
+
+## Second reader for 0.4.1
+
+A tester model that wrote none of them read the diffs of all existing tests from ee86ac6c to e0ca72fd, including the three removed files above and `test_overlapping_backups.py`. It found no change that hides a regression, and did not run them.
+Later commits only added tests.

@@ -32,3 +32,17 @@ On four cores, at a load of 25, the feed held, and the pole changes made 2 frame
 The request then ends 1 s after the blindness, in 2 of 2 runs, and the control holds. On 01a55688 it still ends 4.5 s after the bus has passed.
 
 In `signals/restarted-primary-drops-calls`, the car now drives into its zone. Neither call has a gap, in the run and in its control. On 01a55688 the gaps are 8.1 and 41 s.
+
+## All scripts on the source of 0.4.1
+
+With the same adaptations, on one core each at a load of 20 to 40, 100 of 104 held at 71efbf4f. The other four judge lateness, and ran again on three or four cores each:
+
+| Script | On one core | On more |
+|---|---|---|
+| `history/known-26-overload-collapse` | All 2,500 outcomes were late. | The same |
+| `history/known-27-fault-during-overload` | 175 to 250 were late at each of eight faults. | 75 at one fault, and none at the others |
+| `limits/pole-change-late-in-large-sector` | 96 frames were late or missing. | None in one run, and 2 in another, by up to 63 ms |
+| `signals/large-gtfs-feed-stalls-adapter` | One gap between writes took 0.60 s. | It held, with 0.35 s. |
+
+The machine was never idle for these. On the same source, 2,000 register and 2,000 accident schedules passed, and [2 of 6,000 compound ones failed](bug-vote-of-a-new-member-is-not-used.md).
+A tester model's upgrades on real processes passed 24 of 24 checks from 0.3.0, and 28 of 28 from 01a55688. On two cores, with a fresh clone and no kernel cache, `make run` took 265 s and `make test` 523 s more.
